@@ -177,7 +177,6 @@ def test_a_backups_lost_list_comes_back_from_the_recovery_location(cluster, stew
     assert crowd.ids() == set(crowd.names[2:])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one lost hold makes all of them unreadable")
 def test_a_purge_erases_the_rest_beside_a_backup_whose_list_is_lost(cluster, steward, tmp_path):
     crowd = Crowd(cluster)
     back_up(cluster, tmp_path / "backup.json")
@@ -188,4 +187,27 @@ def test_a_purge_erases_the_rest_beside_a_backup_whose_list_is_lost(cluster, ste
     reached = state()["state"]
     bring_back()
     cluster.up()
-    assert reached != "erasing"
+    assert reached == "waiting"
+    steward.until()
+    assert state()["state"] == "done" and not crowd.left_of(crowd.names[:1])
+
+
+def test_entries_in_a_backup_whose_list_was_lost_are_erased_once_it_is_back(cluster, steward, tmp_path):
+    crowd, tests = Crowd(cluster), Crowd(cluster)
+    for name in "kept", "dropped":
+        (leaks := crowd.points.annotate(f"{crowd.name}-{name}")).insert(
+            crowd.names[:2], nearest=tests.names[:2]
+        )
+        leaks.link(tests.name)
+    backup = back_up(cluster, tmp_path / "backup.json")
+    leaks.drop()
+    bring_back = lose_everywhere(cluster, file_under(cluster, HOLDS))
+    cluster.up()
+    state = tests.purge(tests.names[:1])
+    steward.do(*["purge"] * 8)
+    told = state()
+    bring_back()
+    cluster.up()
+    assert (told["state"], told["waits_for_backups"]) == ("waiting", [backup])
+    steward.until()
+    assert not tests.left_of(tests.names[:1])

@@ -82,6 +82,8 @@ class Purge(msgspec.Struct, frozen=True, kw_only=True):
     successor: str = ""
     """In a purge of dropped collections alone, the uid of the present one of that name, which it spares."""
     watched: Watched | None = None
+    held_up_by: list[str] = []
+    """Backups whose lists are out of reach, once it has erased all else. It stays "erasing" for those."""
     staged_in: list[str] = []
     """The annotations, by uid, whose unfinished imports may have staged entries that name the rows."""
 

@@ -4,6 +4,7 @@ Each step starts from what is left, so any steward can carry on, and a late one 
 one order matters: a snapshot is retired before its rows go, so that none ever changes.
 """
 
+import dataclasses
 from collections.abc import Sequence
 
 import pyarrow as pa
@@ -66,7 +67,14 @@ class Erasure:
             await self._note(info=waiting)
         if cleared := reach.clear_backups:
             await self._note(cleared=[*purge.cleared, *cleared])
-        if not (purge.erased or reach.in_catalog or reach.awaited or has_mended):
+        # Its annotations' purges are held up as it is, and say so themselves.
+        is_rest_erased = not (
+            dataclasses.replace(reach, in_annotations=False).in_catalog or reach.awaited or has_mended
+        )
+        held_up_by = reach.unlisted * (is_rest_erased and not (purge.erased or info.waits_for_annotations))
+        if held_up_by != purge.held_up_by:
+            await self._note(held_up_by=held_up_by)
+        if not (purge.erased or reach.in_catalog or reach.awaited or reach.unlisted or has_mended):
             await erase_reports(self._etcd, self.stored)  # again, for exports that began meanwhile
             await clock.refresh()
             info = replace(self.stored.record.info, state="collecting")

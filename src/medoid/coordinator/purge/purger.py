@@ -185,23 +185,24 @@ class Purger:
         return busy
 
     async def _kept(self, batch: _Batch) -> Kept:
-        batch.kept = batch.kept or Kept(self._data, await self._held.read())
+        batch.kept = batch.kept or Kept(self._data, await self._held.read_in_reach())
         return batch.kept
 
     async def _bar_in_backups(self, purges: list[Stored[Purge]]) -> None:
         holds: list[Held] | None = None
         for stored in (each for each in purges if not (each.record.part_of or each.record.ids_file)):
             try:
-                holds = await self._held.read() if holds is None else holds
+                holds = await self._held.read_in_reach() if holds is None else holds
                 for each in await unbarred(self._data.context, stored, holds):
                     holds = None
                     await bar_in_backup(self._data, each, (await self._wanted(stored))[ID])
-                holds, clean = await self._held.read() if holds is None else holds, self._clean[stored.key]
+                holds, clean = (
+                    await self._held.read_in_reach() if holds is None else holds,
+                    self._clean[stored.key],
+                )
                 if pieces := await unsearched_pieces(self._data, stored, holds, clean):
                     holds = None
                     await erase_pieces(self._data, pieces, (await self._wanted(stored))[ID], clean)
-            except HoldOutOfReach:  # its step says so
-                return
             except Error as error:
                 log.warning("a purge of %s must wait: %s", stored.record.info.collection, error)
 
@@ -306,17 +307,17 @@ class Purger:
             look = Look(self._data, purge, await self._wanted(stored), set(), stored.created)
             layout = await self._data.layouts.load(collection.uid, head)
             reach = await look.take_in_reach(self._stocktaker, layout, obstacle)
-            reach.unsearched = [obstacle.backup] if isinstance(obstacle, HoldOutOfReach) else []
             await self._erase_in_reach(stored, reach)
 
     async def _erase_in_reach(self, stored: Stored[Purge], reach: Reach) -> None:
         """Annotations and outlived results are searched for the IDs themselves, so they need not wait."""
         wanted, clean = await self._wanted(stored), self._clean[stored.key]
-        with contextlib.suppress(HoldOutOfReach):
-            kept = await self._kept(_Batch())
-            stored = await self._check_lists(stored, reach, kept)
-            stored, _ = await Entries(self._data, wanted, kept).step(stored, so_far=clean)
-            await self._add_orphans(stored, reach)
+        kept = await self._kept(_Batch())
+        stored = await self._check_lists(stored, reach, kept)
+        stored, _ = await Entries(self._data, wanted, kept).step(
+            stored, so_far=set() if kept.unlisted else clean
+        )
+        await self._add_orphans(stored, reach)
         await Erasure(self._data, stored, wanted, reach).prepare()
 
     async def _erase_staged(self, stored: Stored[Purge], reach: Reach) -> tuple[Stored[Purge], list[str]]:
@@ -339,7 +340,7 @@ class Purger:
             )
 
     async def _check_lists(self, stored: Stored[Purge], reach: Reach, kept: Kept) -> Stored[Purge]:
-        if not stored.record.info.unmatched_lists:
+        if kept.unlisted or not stored.record.info.unmatched_lists:
             return stored
 
         async def is_named_elsewhere(places: np.ndarray) -> bool:
@@ -366,13 +367,7 @@ class Purger:
     async def _erase(self, stored: Stored[Purge], batch: _Batch) -> bool:
         """All but the rewriting of files, which is left to the batch."""
         purge, wanted = stored.record, await self._wanted(stored)
-        try:
-            kept = await self._kept(batch)
-        except HoldOutOfReach as error:
-            known = await COLLECTIONS.get(self._etcd, purge.info.collection)
-            if known and known.record.uid == purge.uid and purge.is_uncounted:
-                await self._retire_in_reach(stored.key, known.record, error)
-            raise
+        kept = await self._kept(batch)
         jobs = await earlier_jobs(self._etcd, purge, stored.created)
         look = Look(self._data, purge, wanted, self._clean[stored.key], stored.created)
         reach = await look.take(self._stocktaker, kept)
@@ -391,6 +386,7 @@ class Purger:
         stored = await self._check_lists(stored, reach, kept)
         if not (purge.erased or reach.snapshots):
             so_far = self._clean[stored.key] if jobs or stuck else None  # they may yet add entries
+            so_far = set() if kept.unlisted else so_far  # those backups may have others
             entries = Entries(self._data, wanted, kept)
             stored, reach.in_annotations = await entries.step(stored, so_far, stuck)
         # Last, since an annotation may be dropped while its entries wait for their turn.
@@ -407,6 +403,7 @@ class Purger:
         ]:
             reach.in_annotations = True
             reach.unsearched += [each.backup for each in lacking]
+        reach.unlisted = kept.unlisted
         reach.awaited = jobs + await stopped_exports(self._etcd, purge, stored.created)
         await (erasure := Erasure(self._data, stored, wanted, reach)).prepare()
         batch.prepared.append(erasure)

@@ -83,6 +83,8 @@ class Reach:
     """The backups that have the rows in an earlier collection of this name."""
     unsearched: list[str] = field(default_factory=list)
     """Other backups that may hold the rows."""
+    unlisted: list[str] = field(default_factory=list)
+    """Those of them whose lists are out of reach. All is searched again once those are back."""
     in_annotations: bool = False
     awaited: list[str] = field(default_factory=list)
     """The work that may yet write the IDs."""
@@ -163,6 +165,7 @@ class Kept:
 
     def __init__(self, data: Data, holds: list[Held]) -> None:
         self.holds = holds
+        self.unlisted = [each.backup for each in holds if each.is_unlisted]
         self._data = data
         self._places: Whereabouts | None = None
         self._layouts: dict[tuple[str, frozenset[str]], Layout] = {}

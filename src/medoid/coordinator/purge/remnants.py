@@ -139,8 +139,12 @@ class Remnants:
         suspects, away = self._suspects(stored, listing, innocent - {ids_file}, await self._dropped(stored))
         away += sorted(await self._with_memos(self._watches[key], purge) - set(away))
         # Even with none of its files in sight: a disk may yet bring them back.
-        keeping = [each for each in unsearched if each.uid != UNKNOWN or each.files & suspects]
-        left = suspects.difference(*(each.files for each in keeping))
+        keeping = [
+            each
+            for each in unsearched
+            if each.uid != UNKNOWN or each.files & suspects or (each.is_unlisted and (ids or suspects))
+        ]
+        left = suspects.difference(*(suspects if each.is_unlisted else each.files for each in keeping))
         live = {each.uid for each in (*listing.unreadable, *(each for each, _ in listing.layouts))}
         backups = {each.backup for each in keeping} | strangers(purge, stored.created, holds, live)
         when, ops = [], []

@@ -279,13 +279,20 @@ class Purges:
             parts = await PURGES.get_many(self._etcd, keys) if keys else []
             if stored.record.info.annotations:
                 parts = [each for each in await PURGES.scan(self._etcd) if each.record.part_of == key]
-            info = _joined([each.record.info for each in (stored, *parts)])
+            info = _joined([_as_told(each.record) for each in (stored, *parts)])
             return await with_unreached(self._context, info, math.inf if unfinished else stored.created)
         raise _unknown(purge)
 
 
 def _unknown(purge: str) -> NotFound:
     return NotFound(f"there is no purge {purge[:64]!r}: unless it was seen to be done, ask for it again")
+
+
+def _as_told(purge: Purge) -> PurgeInfo:
+    if not purge.held_up_by:
+        return purge.info
+    backups = sorted({*purge.info.waits_for_backups, *purge.held_up_by})[:MOST_NAMED]
+    return replace(purge.info, state="waiting", waits_for_backups=backups)
 
 
 def _joined(parts: list[PurgeInfo]) -> PurgeInfo:

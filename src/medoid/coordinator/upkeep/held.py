@@ -1,7 +1,7 @@
 """The files that the nodes keep for backups."""
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 from medoid.catalog import records
@@ -47,6 +47,8 @@ class Held(NamedTuple):
     label: Label
     unread: str = ""
     """Its layout, if that was out of reach when the backup was made, and `files` still lacks the segments."""
+    is_unlisted: bool = False
+    """It stands for a backup whose hold or mend is out of reach, and which may need any file."""
 
     @property
     def is_guess(self) -> bool:
@@ -68,13 +70,27 @@ class HeldFiles:
         listed = decode_layout(bytes(await self._replicas.read(layout))).stored()
         self._segments[layout.name] = frozenset(segment.file.name for segment, _ in listed)
 
-    async def read(self) -> list[Held]:
+    async def read_in_reach(self) -> list[Held]:
+        """For purges, which erase the rest meanwhile."""
+        unlisted: list[Held] = []
+        while True:
+            try:
+                return await self.read({each.backup for each in unlisted}) + unlisted
+            except HoldOutOfReach as error:
+                none = Mend(backup=error.backup, uid=UNKNOWN)
+                unlisted.append(
+                    Held(error.backup, UNKNOWN, frozenset(), 0, none, None, Label(), is_unlisted=True)
+                )
+
+    async def read(self, but: Collection[str] = ()) -> list[Held]:
         # Before the holds: what has none then is of a released backup.
         unheld = {stored.key for stored in await UNHELD.scan(self._etcd)}
         blobs = {stored.key: stored for stored in await BLOBS.scan(self._etcd, MENDS)}
         holds, mends, held, released, unneeded = {}, {}, [], set(unheld), set(self._segments)
         for stored in await BLOBS.scan(self._etcd, HOLDS):
             file, backup = stored.record, stored.key.removeprefix(HOLDS)
+            if backup in but:
+                continue
             with _naming(backup, stored):
                 hold = self._holds.get(file.name) or decode_hold(await self._replicas.read(file))
             holds[file.name] = hold
@@ -94,6 +110,8 @@ class HeldFiles:
                     if unread in self._segments:
                         files, unread = files | self._segments[unread], ""
                     held.append(Held(backup, uid, files, since, mend, blob, hold.label, unread))
+        if but:  # what is left over may be theirs
+            return held
         self._segments = {name: its for name, its in self._segments.items() if name not in unneeded}
         self._holds, self._mends = holds, mends
         await self._etcd.in_batches([*map(UNHELD.delete, released), *map(BLOBS.delete, blobs)])
