@@ -59,6 +59,7 @@ from medoid.catalog.tables import TABLES, InBackup, Stored, Table
 from medoid.catalog.used_names import add_marks, was_used
 from medoid.errors import BadRequest, Conflict, Error, Unavailable
 from medoid.jobs.match.against import AGAINST
+from medoid.jobs.request import OUTSIDE
 from medoid.protocol.nodes import NodeInfo
 from medoid.rows.digest import MODULUS
 from medoid.rows.schema import Schema
@@ -111,7 +112,8 @@ class Saved(msgspec.Struct, kw_only=True):
     def pieces_of(self, job: JobRecord) -> list[str]:
         """The blobs with the outside rows that it was sent."""
         start = job_blob(job.info, AGAINST)
-        return [key for key in self.blobs if key.startswith(start)] if job.info.pieces else []
+        has_sets = any(getattr(job.info.request, role) for role in OUTSIDE)
+        return [key for key in self.blobs if key.startswith(start)] if has_sets else []
 
     @property
     def pieces(self) -> list[Pieces]:
@@ -119,7 +121,7 @@ class Saved(msgspec.Struct, kw_only=True):
         return [
             Pieces(
                 [self.blobs[key].name for key in keys],
-                [Relative(it.name, it.uid, it.owner) for it in job.exports],
+                [Relative(it.name, it.uid, it.owner) for it in job.outside_sources],
             )
             for job, keys in sent
         ]

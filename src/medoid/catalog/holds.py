@@ -73,11 +73,11 @@ class Identity(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
 
 
 class Pieces(msgspec.Struct, frozen=True):
-    """The outside rows that a kept job was sent."""
+    """The outside rows of a kept job."""
 
     files: list[str]
     sources: list[Relative]
-    """The collections of which they are exports."""
+    """The collections that they are from."""
 
 
 class Label(msgspec.Struct, frozen=True):

@@ -29,6 +29,7 @@ from medoid.catalog.turns import Turns
 from medoid.errors import Busy, Conflict, NotFound
 from medoid.jobs.match.against import AGAINST
 from medoid.jobs.request import OUTSIDE
+from medoid.rows.annotating import NEAREST
 
 MAX_JOBS_OF_TEAM = 100
 MAX_JOBS = 2_000
@@ -96,6 +97,11 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def exports(self) -> list[Source]:
         """The collections of which it was sent exports."""
         return [each for each in self.sources or () if not each.through]
+
+    @property
+    def outside_sources(self) -> list[Source]:
+        """The collections whose rows it has copied as outside sets, from snapshots or from exports."""
+        return [it for it in self.sources or () if it.column == NEAREST and it.through in ("", it.uid)]
 
     @property
     def uids(self) -> list[str]:

@@ -1,4 +1,4 @@
-"""A purge's way to the outside rows of the kept jobs in backups, if those came from an export of its rows.
+"""A purge's way to the outside rows of the kept jobs in backups, if those are from its collection.
 
 Such a job is of any collection. As in the catalog, it loses all of those files if one has a purged row.
 """
