@@ -40,6 +40,42 @@ def test_a_file_is_read_again_once_a_lost_insert_has_taken_its_rows(start_cluste
     assert client.collection(points.name).snapshot().rows == 20
 
 
+def follow_folder(cluster, folder):
+    """A large file, of which one row is then corrected and one deleted, and a second file."""
+    points, client = Tracked(cluster, partitions=1, dim=8), cluster.client()
+    write_points(folder / "1.parquet", range(1000), v=[0] * 1000)
+    client.import_files(points.name, folder)
+    (rows := client.collection(points.name)).insert([1], np.ones((1, 8)), v=[1])
+    rows.delete([2])
+    write_points(folder / "2.parquet", range(1000, 1020), v=[2] * 20)
+    client.import_files(points.name, folder, skip_known=True)
+
+    def import_again():
+        accept(points)
+        client.import_files(points.name, folder, skip_known=True)
+        return column(rows)
+
+    return points, import_again
+
+
+def test_a_file_that_has_lost_no_row_stays_known(start_cluster, tmp_path):
+    points, import_again = follow_folder(stepped(start_cluster, 3)[0], tmp_path)
+    lose(points, points.layout().tablets[0].segments[-1].file)
+    assert len(found := import_again()) == 1019 and found[1] == 1
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/accepted-loss-makes-skip-known-undo-corrections.md",
+)
+def test_a_file_that_is_read_again_after_a_loss_undoes_no_later_write(start_cluster, tmp_path):
+    points, import_again = follow_folder(stepped(start_cluster, 3)[0], tmp_path)
+    points.insert([5])
+    lose(points, *waiting(points))
+    assert len(found := import_again()) == 1019 and found[1] == 1
+
+
 class Leaks:
     """The first ten of a hundred rows are copies of a test set."""
 

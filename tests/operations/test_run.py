@@ -79,11 +79,13 @@ def test_two_tasks_pick_what_one_process_does_and_leave_nothing(step):
 _SCRIPT = """
 import os, pathlib, subprocess, sys, time
 import medoid
+medoid.Client().allow_location("file:///", team="admin", write=True)
 pathlib.Path("began").touch()
 while not pathlib.Path("killed").exists():
     time.sleep(0.1)
 for words in ["dedup", "--threshold=0.7"], ["match", "--against=rows/part-1.npy", "--top=9"]:
     subprocess.check_call([sys.executable, "-m", "medoid", *words, "--from=rows", f"--out={words[0]}.csv"])
+assert [each.write for each in medoid.Client().locations()] == [True]
 print("collections:", medoid.Client().collections(), "umask:", os.umask(0))
 subprocess.Popen([sys.executable, "-c", "import time; time.sleep(600)"], start_new_session=True)
 sys.exit(7)

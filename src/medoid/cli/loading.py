@@ -47,9 +47,10 @@ def load(paths: list[str], reading: dict[str, Any], outputs: Sequence[str]) -> s
     if "metadata" in options:
         options["metadata"] = _without_dots(options["metadata"])
     places = [for_nodes(path) for path in (*paths, *filter(None, [options.get("metadata")]))]
-    for root in {origin_of(place) if "://" in place else "file://" for place in places}:
+    allowed = {each.url for each in client.locations() if each.team == "admin"}  # perhaps for writing too
+    for root in {origin_of(place) + "/" if "://" in place else "file:///" for place in places} - allowed:
         with contextlib.suppress(BadRequest):  # the nodes cannot read such a URL, so the client does
-            client.allow_location(root + "/", team="admin")
+            client.allow_location(root, team="admin")
     click.get_current_context().call_on_close(drop)
     with row_progress() as progress:
         by: Any = "client" if any(map(_is_own, places)) else None

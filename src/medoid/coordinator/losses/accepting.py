@@ -44,6 +44,7 @@ from medoid.catalog.purges import PURGES, ids_name
 from medoid.catalog.tables import Stored
 from medoid.catalog.transfers import KNOWN_FILES
 from medoid.catalog.turns import Turns
+from medoid.coordinator.data.imports.known_files import by_import
 from medoid.coordinator.data.imports.stages import id_in
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.replicas.fallbacks import fingerprints_of
@@ -59,6 +60,7 @@ from medoid.errors import Conflict, Unavailable
 from medoid.rows.ipc import decode_table
 from medoid.rows.schema import ID
 from medoid.storage.part_origins import as_part, import_in
+from medoid.storage.segment import STAGED
 
 _ROUNDS = 30
 _MOST_NAMED = 1000  # in each list of the report, which is one record
@@ -293,7 +295,10 @@ class _Steps:
                     break
                 head = replace(left.head, sealed_through=now.record.sealed_through)
                 try:
-                    return await self._publish(now, head, layout, left.is_whole, stamp, **went)
+                    unharmed_before = 0 if left.doubtful else left.whole_before
+                    return await self._publish(
+                        now, head, layout, left.is_whole, stamp, False, unharmed_before, **went
+                    )
                 except _Overtaken:
                     if (await data.layouts.head(collection)).revision == now.revision:
                         break
@@ -307,6 +312,7 @@ class _Steps:
         is_whole: Callable[[int], bool],
         stamp: int,
         has_every_write: bool = False,
+        unharmed_before: float = 0,
         **went: Any,
     ) -> None:
         """Snapshots are retired before their rows go, so that none ever changes.
@@ -319,7 +325,7 @@ class _Steps:
         _, ops = await self._data.layouts.staged(self._collection.uid, old.record, head, layout, stamp)
         takes_rows = head.epoch > old.record.epoch
         if takes_rows or not has_every_write:
-            still, more = await self._consequences(old, takes_rows, bool(went.get("undone")))
+            still, more = await self._consequences(old, takes_rows, bool(went.get("undone")), unharmed_before)
             when, ops = when + still, ops + more
         if takes_rows:
             when.append(PURGES.none_under(self._under, self._etcd.revision))
@@ -332,14 +338,17 @@ class _Steps:
         await self._commit(when, ops, rows=max(old.record.rows - head.rows, 0), **went)
 
     async def _consequences(
-        self, old: Stored[Head], takes_rows: bool, revives: bool = False
+        self, old: Stored[Head], takes_rows: bool, revives: bool = False, unharmed_before: float = 0
     ) -> tuple[list[Compare], list[Op]]:
-        """Of any lost write, for the transaction that gives it up. Rows change in the epoch after `old`."""
+        """Of any lost write, for the transaction that gives it up. Rows change in the epoch after `old`.
+
+        No row goes that was written before the epoch `unharmed_before`.
+        """
         same, uid = HEADS.unchanged(old), self._collection.uid
         await self._stop_imports(same)
         if not takes_rows:
             return [], []
-        when, ops = [], [KNOWN_FILES.delete_under(self._under)]
+        when, ops = [], await self._forgetting_files(old.record, unharmed_before)
         for stored in await COLLECTIONS.scan(self._etcd):
             if not (judged := (each := stored.record).judged) or not judged.epoch:
                 continue
@@ -352,6 +361,17 @@ class _Steps:
                 voiding = COLLECTIONS.put(stored.key, replace(each, judged=judged.voided()))
                 await self._commit([same, COLLECTIONS.unchanged(stored)], [voiding])
         return when, ops
+
+    async def _forgetting_files(self, head: Head, unharmed_before: float) -> list[Op]:
+        """So that `--skip-known` reads them again. That undoes corrections, so unharmed ones stay known."""
+        # An import's epochs end where those of the next begin, if not sooner.
+        begun = sorted((shift + STAGED, turn) for turn, shift in head.shifts.items())
+        unharmed = [turn for epoch, turn in begun if epoch < unharmed_before][:-1]
+        imports = await by_import(self._etcd, self._collection)
+        harmed = [key for key, noted in imports.items() if noted.turn not in unharmed]
+        if len(harmed) > etcd.MAX_OPS // 4:
+            return [KNOWN_FILES.delete_under(self._under)]
+        return [KNOWN_FILES.delete_under(key + "/") for key in harmed]
 
     async def _stop_imports(self, same: Compare) -> None:
         """The unfinished ones could no longer give way to a lost write."""
