@@ -119,7 +119,7 @@ def test_hubs_among_served_rows(more):
 
 
 def test_a_snapshot_of_any_size_is_searched_for_hubs_among_served_rows():
-    trial = SimpleNamespace(left=1.0, earned=0.01, given=0.6)
+    trial = SimpleNamespace(left=1.0, earned=0.01, given=0.6, barred=0.0)
     assert common.evidence_of(job_of((200_000,) * 1000, 64, k=50_000), [trial]).radius
     vectors, options = stars_among_served_rows()
     with tuned(TREE, least_candidates=2048):

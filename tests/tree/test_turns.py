@@ -84,7 +84,8 @@ def test_hubs_last_through_the_turns(monkeypatch, more):
 
 def test_picks_that_earn_nothing_in_the_trial_do_not_make_every_row_a_sampled_one():
     options = {"given": range(300), "merge_capacity": 10_000, "partitions": 10, "threads": 2}
-    with tuned(TUNING, rows=(1000, 1000), rows_per_pick=(10, 10), judge_rows=1000, least_candidates=256):
+    sizes = {"rows": (1000, 1000), "rows_per_pick": (10, 10), "judge_rows": 1000, "least_candidates": 256}
+    with tuned(TUNING, **sizes, most_visits=0):  # as in a job that is too large for rows to visit all regions
         trace = medoid.select(normal(0, 40_000, 8), 1, **options).trace
     assert "hubs are searched for" in "".join(stage.reason for stage in trace)
     assert next(stage.demand for stage in trace if stage.demand) < 20_000

@@ -1,6 +1,7 @@
 """Cells of a set of sites, so that a search for near pairs can leave most pairs out."""
 
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -63,7 +64,7 @@ class Search:
         is_sure = hubs.radius > 0 or not demand.objective.smooth  # a pair at a threshold gains as much as any
         sketch = None if is_sure else demand.codes.sketch
         plain = Search(demand.codes, threads, None, (), sketch, is_sure)
-        points, radius = demand.codes, hubs.radius if hubs.places else 0
+        points, radius = demand.codes, hubs.radius if hubs.places and not hubs.is_beside_given else 0
         size, trial = len(points) * len(sites), spread(np.flatnonzero(limit > 0), _TRIAL_ROWS)
         count = min(_cell_count(points, sites, pairs), math.isqrt(TUNING.visits * len(sites) // 2))
         is_cheap = size <= min(pairs / TUNING.dense_share, math.inf if radius else TUNING.least_pairs / 4)
@@ -76,18 +77,13 @@ class Search:
         ordered = np.sort(stretches, axis=None)
         share = (pairs - len(points) * len(centres)) / (np.count_nonzero(limit) or 1) / len(sites)
         stretch = ordered[int(min(max(share, 0), 1) * (len(ordered) - 1))]
+
+        def needed(hubs: Codes, ends: Codes, limit: np.ndarray | np.float32) -> float:
+            needs = _stretches(search.distances(centres, ends), limit)
+            return enough(needs[search.nearest(hubs, centres)[0], np.arange(len(hubs))])
+
         if radius:
-
-            def needed(hubs: Codes, ends: Codes, limit: np.ndarray | np.float32) -> float:
-                needs = _stretches(search.distances(centres, ends), limit)
-                return enough(needs[search.nearest(hubs, centres)[0], np.arange(len(hubs))])
-
             stretch = max(stretch, needed(*spokes(sites, radius), np.float32(radius)))
-            if ordered.searchsorted(stretch) <= TUNING.dense_share * len(ordered):
-                if (real := _real_spokes(demand, limit, sites, hubs, threads)) is None:
-                    return plain
-                if len(real[0]):
-                    stretch = max(stretch, needed(sites[real[0]], points[real[1]], limit[real[1]]))
         else:
             some = sites[spread(np.arange(len(sites)), _TRIAL_SITES)]
             # A few edges of each row, or those with very many would decide.
@@ -97,6 +93,16 @@ class Search:
             needs = stretches[cell[site[is_edge]], is_edge.nonzero()[0]]
             if np.count_nonzero(needs) >= _NEIGHBOURS:
                 stretch = min(stretch, enough(needs, TUNING.edge_recall))
+        for count in _trial_sizes(demand, hubs):
+            if count > TUNING.dense_share * demand.urn.count:
+                return plain
+            if ordered.searchsorted(stretch) > TUNING.dense_share * len(ordered):
+                break
+            real = _real_spokes(demand, limit, sites, hubs, count, threads)
+            need = max((needed(sites[hub], points[row], limit[row]) for hub, row in real), default=0)
+            if need <= stretch:
+                break
+            stretch = need
         if ordered.searchsorted(stretch) > TUNING.dense_share * len(ordered):
             return plain
         slack, cells = limit * np.float32(2 * stretch), np.arange(len(centres))
@@ -237,36 +243,45 @@ def spokes(points: Codes, radius: float) -> tuple[Codes, Codes]:
     return hubs, hubs.like(middle + tie * (hubs.floats() - middle) + np.sqrt((1 - tie * tie) / 2) * across)
 
 
-def _real_spokes(
-    demand: Demand, limit: np.ndarray, sites: Codes, hubs: Hubs, threads: int
-) -> tuple[np.ndarray, np.ndarray] | None:
-    """The sites and rows of some edges of the best sites. None if finding them takes most of all pairs.
+def _trial_sizes(demand: Demand, hubs: Hubs) -> list[int]:
+    """So many rows that a few belong to hubs, if hubs gain much in all.
 
-    Made-up spokes lie as usual neighbours do, but real ones may come from other sources. So some rows meet
-    every site: enough that a few belong to hubs, if hubs gain much in all. The sites that they find then
-    meet every row.
+    The second trial is for when the first has shown that the cells hide hubs. A few may all be easy ones.
     """
-    if not (rows := demand.urn.count):
-        return np.empty(0, int), np.empty(0, int)
+    if not (hubs.places and (rows := demand.urn.count)):
+        return []
     count = math.ceil(_REAL_HUBS / hubs.places / max(hubs.gain / demand.left, _LEAST_HUB_ROWS / rows))
-    if count > TUNING.dense_share * rows:
-        return None
+    more = min(8 * count, rows // 64)
+    return [count, more] if more > count else [count]
+
+
+def _real_spokes(
+    demand: Demand, limit: np.ndarray, sites: Codes, hubs: Hubs, count: int, threads: int
+) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+    """The sites and rows of some edges: of the best sites, and then of others that are above par.
+
+    Made-up spokes lie as usual neighbours do, but real ones may come from other sources. So `count` rows meet
+    every site. The sites that they find then meet every row.
+    """
     trial = demand.urn.draw(count)[0]
     site, distance = search.top(demand.codes[trial], sites, 2, threads)
     is_edge = (distance < limit[trial, None]).all(axis=1)
     # A row's nearest site may be itself.
     is_edge |= (distance[:, 0] < limit[trial]) & (distance[:, 0] > limit[trial] / 16)
-    found = np.unique(site[is_edge[:, None] & (distance < limit[trial, None])])
-    hub, row = [found[:0]], [found[:0]]
-    if len(found):
-        gain = replace(demand, own=np.full(len(demand), -1)).rough_gains(sites[found], threads)
-        for each in found[np.argsort(-gain, kind="stable")[: 2 * _REAL_HUBS]]:
+    if not len(found := np.unique(site[is_edge[:, None] & (distance < limit[trial, None])])):
+        return
+    gain = replace(demand, own=np.full(len(demand), -1)).rough_gains(sites[found], threads)
+    found, strong = found[np.argsort(-gain, kind="stable")], np.count_nonzero(gain >= hubs.par)
+    best, others = np.split(found[: strong if hubs.is_beside_given else None], [2 * _REAL_HUBS])
+    for some in filter(len, (best, spread(others[: max(strong - len(best), 0)], 2 * _REAL_HUBS))):
+        rows = []
+        for each in some:
             to_hub = search.distances(sites[each : each + 1], demand.codes, threads)[0]
             near = np.flatnonzero(to_hub < limit)
             gains = demand.weight[near] * (demand.loss[near] - demand.objective.loss(to_hub[near]))
-            row.append(near[Urn(gains).draw(4 * _NEIGHBOURS)[0]])
-            hub.append(np.full(len(row[-1]), each))
-    return np.concatenate(hub), np.concatenate(row)
+            rows.append(near[Urn(gains).draw(4 * _NEIGHBOURS)[0]])
+        if any(map(len, rows)):
+            yield some.repeat(list(map(len, rows))), np.concatenate(rows)
 
 
 def enough(needs: np.ndarray, share: float = TUNING.recall) -> float:

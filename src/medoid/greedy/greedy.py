@@ -32,11 +32,16 @@ def is_small(candidates: Codes, demand: Demand) -> bool:
 
 
 def greedy(
-    candidates: Codes, demand: Demand, k: int, threads: int = 1, is_hurried: bool = False
+    candidates: Codes,
+    demand: Demand,
+    k: int,
+    threads: int = 1,
+    is_hurried: bool = False,
+    bars_rows: bool = False,
 ) -> np.ndarray:
     """min(k, candidates) distinct picks. Those that gain nothing come last, and the first wins ties.
 
-    One of many small searches `is_hurried`.
+    One of many small searches `is_hurried`. If it `bars_rows`, the candidates may be unlike the demand.
     """
     k, everything = min(k, len(candidates)), np.arange(len(candidates))
     if is_small(candidates, demand) or not k:
@@ -47,7 +52,7 @@ def greedy(
         picks = graph.greedy(demand.weight, demand.loss, k, threads, EXACT).index
     else:
         least = TUNING.least_pairs / max(candidates.pair_cost / 4, 1) / (16 if is_hurried else 1)
-        picks = _searched(candidates, demand, k, Effort(least, 0, threads), is_hurried)
+        picks = _searched(candidates, demand, k, Effort(least, 0, threads), is_hurried, bars_rows)
     return np.append(picks, np.delete(everything, picks)[: k - len(picks)])
 
 
@@ -72,7 +77,30 @@ def earned(picks: Codes, trial: Demand, threads: int) -> float:
     return 1 - total(losses(picks, trial, threads)) / trial.left if trial.left else 1.0
 
 
-def _searched(candidates: Codes, demand: Demand, k: int, effort: Effort, is_hurried: bool) -> np.ndarray:
+def barred_draws(k: int) -> int:
+    """So many that dozens of a trial's rows meet another of their own hub's."""
+    return max(k // 8, 256)
+
+
+def by_barred(rows: Demand, k: int, picks: Codes, trial: Demand, threads: int) -> float:
+    """The sum of what each of k drawn rows would add to the picks, if it is no candidate. As a share.
+
+    The draw is by stake. So under a smooth objective no k hubs earn more from such rows than the root of
+    this and of what the picks earn.
+    """
+    if not (rows.objective.smooth and rows.left and trial.left):
+        return 0.0
+    drawn = rows.take(*rows.urn.draw(barred_draws(k), 3))
+    if not len(drawn := drawn.take(np.flatnonzero(drawn.own < 0))):
+        return 0.0
+    served = replace(trial.served(picks, threads) if len(picks) else trial, own=np.full(len(trial), -1))
+    gains = served.rough_gains(drawn.codes, threads).astype(np.float64)
+    return min(k * total(gains * drawn.at_stake) / rows.left / trial.left, 1.0)
+
+
+def _searched(
+    candidates: Codes, demand: Demand, k: int, effort: Effort, is_hurried: bool, bars_rows: bool
+) -> np.ndarray:
     """`effort` is the least for any step."""
     threads, rows = effort.threads, max(TUNING.rows_per_pick * k, TUNING.least_rows)
     listing = effort.at_least(len(candidates) * TUNING.shortlist_pairs * min(math.sqrt(max(k / 2500, 1)), 4))
@@ -106,6 +134,9 @@ def _searched(candidates: Codes, demand: Demand, k: int, effort: Effort, is_hurr
     pool = np.concatenate([picks, rivals, promising(candidates, picks, sample, settling)])
 
     evidence = Evidence(demand.objective, k, _share(candidates[picks], demand, threads), demand.mean_score)
+    if bars_rows and evidence.is_safe:
+        trial = demand.drawn(_TRIAL_ROWS, 1)
+        evidence = replace(evidence, barred=by_barred(demand, k, candidates[picks], trial, threads))
     if (hubs := evidence.hubs(demand.left)).radius:
         if (more := evidence.rows(4 * TUNING.rows_per_hub)) > rows:
             sample = demand.take(*urn.draw(more))

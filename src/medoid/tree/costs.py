@@ -107,7 +107,7 @@ class Costs:
 
     @property
     def _given_memory(self) -> int:
-        return self.given_rows * ((self.stored + 4) * self.dim + 128)
+        return self.given_rows * ((self.stored + 4) * self.dim + 480)
 
     @property
     def _width(self) -> float:

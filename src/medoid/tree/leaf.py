@@ -114,10 +114,10 @@ def coreset(
     if not len(own):  # such a share hides no hub, and its set only shows how well rows can be served
         picks = finalist = sites = own
     twin = rough if rough.values is codes.values else codes
-    share = earned(
-        twin[np.sort(tried[~np.isin(tried, held_out)])], replace(trial, codes=twin[held_out]), threads
-    )
-    evidence = problem.evidence(share, opening.mean_score)
+    tried = np.sort(tried[~np.isin(tried, held_out)])
+    share = earned(twin[tried], replace(trial, codes=twin[held_out]), threads)
+    barred = problem.by_barred(demand.among(own, size), codes[tried], trial) if 0 < len(own) < size else 0.0
+    evidence = problem.evidence(share, opening.mean_score, barred)
     cannot_judge = evidence.rows(TUNING.evidence) > opening.effective_rows
     is_seen = is_tried or evidence.rows(GREEDY.rows_per_hub) <= room * budget.leaves
     is_unsearched = room > 0 and budget.picks < size and not evidence.is_safe
@@ -126,7 +126,11 @@ def coreset(
         picks = own
     elif evidence.radius and not is_unsearched:
         effort = problem.effort(_pairs(problem.k, size, budget.leaves))
-        candidates, hubs = codes if len(own) == size else codes[own], evidence.hubs(opening.left)
+        # Made-up spokes lie as usual neighbours do, which tells nothing of served or barred rows' hubs.
+        products = evidence.rows(GREEDY.rows_per_hub) * size * budget.leaves * vectors.shape[1]
+        needs_real = evidence.is_near_search and products <= TUNING.most_products
+        hubs = evidence.hubs(opening.left, budget.leaves if needs_real else 1)
+        candidates = codes if len(own) == size else codes[own]
         found = possible_hubs(candidates, demand.among(own, size), own.searchsorted(finalist), hubs, effort)
         picks = _distinct([picks, own[found], finalist], size)
 

@@ -53,9 +53,10 @@ class Wanted(msgspec.Struct, frozen=True, array_like=True):
     count: int = 0
     most: int = 0
     """The usual number of offers, and the most if they are hubs."""
+    is_beside_given: bool = False
 
     def hubs(self, gain: float) -> Hubs:
-        return Hubs(gain, self.radius, self.places * self.is_thorough)
+        return Hubs(gain, self.radius, self.places * self.is_thorough, self.is_beside_given)
 
 
 @dataclass(frozen=True)

@@ -5,18 +5,17 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from medoid.greedy.cells import near, sketched_if_safe
 from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Evidence
-from medoid.greedy.greedy import earned
+from medoid.greedy.greedy import by_barred, earned
 from medoid.greedy.shortlist import Effort
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, Space, scramble, spread, total
+from medoid.kernels.exact import cover
 from medoid.kernels.objectives import Objective
 from medoid.kernels.resolution import TRIAL_ROWS, fit_space, resolves, too_coarse
 
 _BLOCK = 1 << 14
-_GIVEN_PAIRS = 4096  # for each row, and an eighth of the given points
 _HIDDEN_SHARE = 0.05  # of what random picks earn: outliers may hold so much
 
 
@@ -33,6 +32,8 @@ class Problem:
     """Whether every row that counts has the weight 1, so that some partitions can stand for all."""
     picks_count: bool = False
     """Whether every candidate is such a row."""
+    bars_rows: bool = False
+    """Whether some rows that count may not be picked."""
     least_pairs: float = 0.0
     """For any one search."""
     before_copying: Callable[[int], None] = lambda _: None
@@ -45,12 +46,18 @@ class Problem:
     def effort(self, pairs: float) -> Effort:
         return Effort(max(pairs, self.least_pairs), self.salt(1), self.threads)
 
-    def evidence(self, earned: float, given: float) -> Evidence:
-        return Evidence(self.objective, self.k, earned, given)
+    def evidence(self, earned: float, given: float, barred: float | None = None) -> Evidence:
+        """What barred rows would add is taken at its most, unless it was measured."""
+        barred = float(self.bars_rows) if barred is None else barred
+        return Evidence(self.objective, self.k, earned, given, barred)
 
-    def pooled(self, left: float, earned: float, given: float) -> Evidence:
-        """From sums over trials: of what is left to gain, and of that times each share."""
-        return self.evidence(earned / left, given / left) if left else self.evidence(1.0, 0.0)
+    def pooled(self, left: float, *sums: float) -> Evidence:
+        """From sums over trials: of what is left to gain, and of that times each of `evidence`'s shares."""
+        return self.evidence(*(each / left for each in sums)) if left else self.evidence(1.0, 0.0)
+
+    def by_barred(self, rows: Demand, picks: Codes, trial: Demand) -> float:
+        """As `greedy.by_barred`."""
+        return by_barred(rows, self.k, picks, trial, self.threads) if self.bars_rows else 0.0
 
     def shuffled(self, count: int) -> np.ndarray:
         """An order that only the seed decides. It settles the last ties."""
@@ -70,12 +77,8 @@ class Problem:
         """Rows with the loss that the given points leave them."""
         codes, loss = self.encode(space, vectors), None
         if self.given is not None and len(self.given):
-            pairs = len(codes) * (_GIVEN_PAIRS + len(self.given) / 8)
-            rows, sites = codes, space.encode(self.given, self.threads)
-            if self.objective.smooth:
-                met = min(pairs, len(rows) * len(sites))
-                rows, sites = sketched_if_safe(rows, sites, met, self.threads, picks=len(sites))
-            given = near(rows, sites, pairs, self.threads, spare=1 if rows.sketch else 0)[0]
+            # A row whose given point was missed would seem unserved, and greedy seeks out just those.
+            given = cover(self.objective, vectors, self.given, None, self.threads).nearest
             exact = Space(space.unit, None)
             distance = [
                 search.row_distances(exact.encode(vectors[part]), exact.encode(self.given[given[part]]))

@@ -48,7 +48,7 @@ class Router:
             visits = min(visits, max(TUNING.long_visits[0] * visits, TUNING.long_visits[1]))
         visits = min(visits, room)
         margin = float(np.sort(self._excess(trial), axis=None)[int(max(visits, 1) * len(trial)) - 1])
-        if not evidence.places:
+        if evidence.is_safe or evidence.is_beside_given:
             return margin
         hubs, ends = spokes(rows, evidence.radius)
         needs = self._excess(ends)[self._excess(hubs).argmin(axis=0), np.arange(len(ends))]

@@ -45,7 +45,7 @@ def of_rows(
     codes = demand.codes
     if len(sites := np.flatnonzero(allowed[order])) < len(order):
         codes, demand, order = codes[sites], demand.among(sites, len(order)), order[sites]
-    picks = order[greedy(codes, demand, problem.k, problem.threads, is_hurried)]
+    picks = order[greedy(codes, demand, problem.k, problem.threads, is_hurried, problem.bars_rows)]
     judges = Judges(opening.drawn(2 * TUNING.judge_rows, problem.salt(6)), space)
     return rows[picks], None if is_small(codes, demand) else judges
 
@@ -53,7 +53,8 @@ def of_rows(
 def of_demand(problem: Problem, candidates: Candidates, demand: Demand, space: Space) -> Candidates:
     order = problem.shuffled(len(candidates))
     codes = problem.encode(space, candidates.vectors)[order]
-    return candidates[order[greedy(codes, demand.among(order, len(order)), problem.k, problem.threads)]]
+    demand = demand.among(order, len(order))
+    return candidates[order[greedy(codes, demand, problem.k, problem.threads, bars_rows=problem.bars_rows)]]
 
 
 def of_coresets(

@@ -12,7 +12,7 @@ import numpy as np
 from medoid.greedy.cells import near
 from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Evidence
-from medoid.greedy.greedy import earned, greedy, is_small
+from medoid.greedy.greedy import barred_draws, earned, greedy, is_small
 from medoid.greedy.shortlist import possible_hubs
 from medoid.greedy.urn import Urn
 from medoid.kernels import search
@@ -74,23 +74,23 @@ class Target:
         return gains[len(centres) - len(picks) :]
 
 
-def trial(
-    problem: Problem, target: Target, picks: np.ndarray, is_own: np.ndarray
-) -> tuple[float, float, float]:
-    """Of other rows than the picks' own: what is left to gain, and that times `Evidence`'s two shares."""
+def trial(problem: Problem, target: Target, picks: np.ndarray, is_own: np.ndarray) -> tuple[float, ...]:
+    """Of other rows than the picks' own: what is left to gain, and that times `Evidence`'s three shares."""
     some = target.take(*Urn(target.weight * ~is_own).draw(TUNING.trial_rows, problem.salt(4)))
     if not len(some):
-        return 0.0, 0.0, 0.0
+        return 0.0, 0.0, 0.0, 0.0
     opening, space = some.opening(problem, len(picks))
-    left = opening.left * opening.unit
-    share = earned(problem.encode(space, picks), opening, problem.threads)
-    return left, left * share, left * opening.mean_score
+    left, codes = opening.left * opening.unit, problem.encode(space, picks)
+    rows = target.take(*Urn(target.weight).draw(barred_draws(problem.k), problem.salt(12)))
+    barred = problem.by_barred(problem.opening(rows.vectors, rows.weight, space), codes, opening)
+    return left, left * earned(codes, opening, problem.threads), left * opening.mean_score, left * barred
 
 
 def lies_among(problem: Problem, vectors: np.ndarray, weight: np.ndarray, candidates: np.ndarray) -> bool:
     """Whether the demand has candidates about as near as its own rows, so that regions bring them together.
 
     A few rows may have none. So the first candidates must also earn too much for those rows to hide hubs.
+    Whether the others hide any is left to the leaves.
     """
     rows, threads = Target(vectors, weight).opening(problem, len(vectors))[0], problem.threads
     tried, times = rows.urn.draw(min(_STRAY_ROWS, rows.urn.count // 4 + 1), problem.salt(4))
@@ -105,7 +105,7 @@ def lies_among(problem: Problem, vectors: np.ndarray, weight: np.ndarray, candid
     return (
         total(stake[other > _FAR * own]) - total(stake[own > _FAR * other]) <= _MOST_STRAYS * trial.left
         and total(stake * other) <= _FURTHER * total(stake * own)
-        and problem.evidence(share, rows.mean_score).is_safe
+        and problem.evidence(share, rows.mean_score, 0.0).is_safe
     )
 
 
@@ -155,7 +155,9 @@ def leaf_picks(
         if evidence.is_safe or not opening.left:
             return picks
         effort = scaled.effort(len(codes) * TUNING.leaf_pairs[1])
-        found = possible_hubs(codes, demand, finalist[:0], evidence.hubs(opening.left), effort)
+        # Unserved rows have so many edges that the search would keep too few of them to show a hub.
+        served_by = finalist if demand is opening else finalist[:0]
+        found = possible_hubs(codes, demand, served_by, evidence.hubs(opening.left, leaves), effort)
         return np.union1d(picks, found[: max(each, 2 * evidence.places)])
 
     picks = reduce(np.union1d, map(at_scale, scales))

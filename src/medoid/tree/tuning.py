@@ -28,6 +28,10 @@ class Tuning:
     """Regions that a sampled row visits on average."""
     long_visits: tuple[float, float] = (0.73, 4.5)
     """A long row makes that part of them, but at least so many. It loses 0.002, for a sixth fewer bytes."""
+    most_visits: int = 1 << 28
+    most_products: int = 1 << 51
+    """Up to here, beside given points, every sampled row visits every region and may meet every candidate.
+    So many products take two core-hours. journal/short-cuts.md has the trials."""
     coarse_error: float = 0.035
     """What fewer bits may add to a sampled row's distances, against those to its nearest picks."""
 

@@ -59,7 +59,8 @@ def with_hubs(
             continue
         codes, demand = problem.encode(space, piece.rows.vectors), replace(left, own=home.owners(piece.twins))
         effort = problem.effort(max(len(codes), len(demand)) * pairs).at_least(GREEDY.least_pairs)
-        found = possible_hubs(codes, demand, np.arange(0), evidence.hubs(opening.left), effort)
+        hubs = evidence.hubs(opening.left, 1 / piece.share)
+        found = possible_hubs(codes, demand, np.arange(0), hubs, effort)
         found = found[: math.ceil(len(pool) * piece.share)]
         found = found[~pc.is_in(piece.rows.ids.take(found), picks.ids).to_numpy(zero_copy_only=False)]
         tables.append(piece.rows[found].to_table())

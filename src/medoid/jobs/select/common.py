@@ -61,12 +61,14 @@ def problem_of(job: Job, inputs: Inputs) -> Problem:
 
 def evidence_of(job: Job, trials: Sequence[object]) -> Evidence:
     """From the reports of the partitions."""
-    sums = (math.fsum(getattr(each, name) for each in trials) for name in ("left", "earned", "given"))
-    return _problem(job).pooled(*sums)
+    names = "left", "earned", "given", "barred"
+    return _problem(job).pooled(*(math.fsum(getattr(each, name) for each in trials) for name in names))
 
 
 def _problem(job: Job) -> Problem:
-    return Problem(objective_of(job.request), job.request.k, job.request.seed, None, 1)
+    request = job.request
+    bars_rows = has_target(request) or bool(request.avoid)
+    return Problem(objective_of(request), request.k, request.seed, None, 1, bars_rows=bars_rows)
 
 
 def frame_of(job: Job, inputs: Inputs) -> Frame:

@@ -13,7 +13,7 @@ So for a large k one partition first takes a "glance", and the job may then go t
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
@@ -80,6 +80,7 @@ class _Seen(Scan, frozen=True):
     left: float
     earned: float
     given: float
+    barred: float
     """The sums of `target.trial`, for the first k candidates."""
 
 
@@ -87,6 +88,7 @@ class _LeafOrder(msgspec.Struct, frozen=True, array_like=True):
     picks: int
     earned: float
     given: float
+    barred: float
 
 
 class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="target"):
@@ -129,7 +131,7 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="target"):
 
 def check_seen(evidence: Evidence, rows: int) -> None:
     """For picks among candidates that were judged on only so many rows of the target."""
-    if evidence.places and evidence.rows(TUNING.evidence) > rows:
+    if not evidence.is_served and evidence.rows(TUNING.evidence) > rows:
         raise TooLarge(
             f"the picks reach only {evidence.earned:.2g} of the target, so the {rows:,} rows of it that a "
             f"task can take may hide much better ones. Narrow the target to {rows:,} rows, or let each pick "
@@ -170,10 +172,12 @@ class _Plan:
                 (costs.leaf(rows, 0)[0] + demand, costs.picking(count, shared, effort=0.5)[1])
                 for rows, count in zip(job.rows, self.candidates, strict=True)
             ]
-            order = _LeafOrder(sizes.target_picks, self.evidence.earned, self.evidence.given)
+            # In a small part of the target, each row seems to add much by serving itself.
+            barred = min(self.evidence.barred, msgspec.msgpack.decode(reports[_SHARED.stage][0], type=float))
+            order = _LeafOrder(sizes.target_picks, self.evidence.earned, self.evidence.given, barred)
             reason = (
-                f"every leaf receives the same {shared:,} rows of the demand from {_SHARED.stage}, and sends "
-                f"{sizes.target_picks:,} greedy picks for them"
+                f"{replace(self.evidence, barred=barred)}; every leaf receives the same {shared:,} rows of "
+                f"the demand from {_SHARED.stage}, and sends {sizes.target_picks:,} greedy picks for them"
             )
             tasks = on_partitions(job, needs, (_SHARED,), order, filtered=True)
             return Stage(name=name, round=2, tasks=tasks, demand=shared, reason=reason, joins=True)
@@ -277,7 +281,7 @@ def next_stage(job: Job, reports: Reports) -> Stage:
     if all(each.is_sent for each in seen):
         reason = f"one task can take all {candidates:,} candidates, so no leaf needs to see the target"
         return plan.root(2, Pull("target", (0, count), (1, 3)), candidates, None, reason)
-    return plan.through_leaves(reports, "leaf", str(evidence))
+    return plan.through_leaves(reports, "leaf", "the candidates are too many for one task")
 
 
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
@@ -365,13 +369,15 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
 
 def _share_out(job: Job, task: Task, inputs: Inputs) -> Output:
     whole, count = _target_in(job, inputs.joined("sample")), msgspec.msgpack.decode(task.params, type=int)
-    shared = whole.take(*whole.draw(problem_of(job, inputs), count, 7))
+    problem = problem_of(job, inputs)
+    shared = whole.take(*whole.draw(problem, count, 7))
     stand_ins = wire.candidates_in(inputs.joined("stand-ins"), job.schema).vectors
     parts = {
         "target": as_table(shared),
         "stand-ins": pa.table({VECTOR: from_matrix(stand_ins)}),
     }
-    return Output(pack(parts))
+    evidence = problem.pooled(*target.trial(problem, whole, stand_ins, np.zeros(len(whole), bool)))
+    return Output(pack(parts), msgspec.msgpack.encode(float(evidence.barred)))
 
 
 def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
@@ -385,7 +391,7 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
         shared = Target(to_matrix(parts["target"][VECTOR]), parts["target"]["weight"].to_numpy())
         return target.Unserved(shared, to_matrix(parts["stand-ins"][VECTOR]))
 
-    wanted = order.picks, len(job.rows), problem.evidence(order.earned, order.given)
+    wanted = order.picks, len(job.rows), problem.evidence(order.earned, order.given, order.barred)
     picks = target.leaf_picks(problem, rows.vectors, inputs.once("unserved", unserved), *wanted)
     picks = np.union1d(picks, np.arange(min(stand_in_count(job), len(rows))))
     counts = eligible.weighty(job, inputs) & ~eligible.given(inputs) & bool(job.request.min_gain)

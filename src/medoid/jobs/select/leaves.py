@@ -108,6 +108,8 @@ class LeafReport(Scan, frozen=True, gc=False):
     """The part of that which its own answer earns."""
     given: float = 0.0
     """That weight, times the mean score that the given points give it."""
+    barred: float = 0.0
+    """The part of it that rows which may not be picked would add to its answer."""
     heavy: float = 0.0
     """The part of it in its few heaviest rows."""
     heavy_rows: int = 0
@@ -306,7 +308,7 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
         visits, margin, needs = None, 0.0, np.zeros(order.buckets)
     else:
         room = costs.most_visits(len(share), packer.size(vectors, sampled * has_coreset), packer.size(0, 1))
-        strays = _strays(job, core, allowed)
+        strays = _strays(job, core, allowed, order.buckets)
         bucket, visits, margin, needs = _routed(problem, frame, order.buckets, share, core, strays, room)
     region, row, role = visits or (_NONE, _NONE, _NONE)
     counts = np.stack([np.bincount(each, minlength=order.buckets) for each in (bucket, region)], axis=1)
@@ -341,6 +343,7 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
         left=left,
         earned=core.evidence.earned * left,
         given=core.evidence.given * left,
+        barred=core.evidence.barred * left,
         heavy=in_few,
         heavy_rows=len(heavy),
         has_all_heavy=len(heavy) == core.opening.urn.count and bool((times == 1).all()),
@@ -460,12 +463,22 @@ def check_intake(reported: tuple[int, int], picks: int, rows: int) -> None:
         )
 
 
-def _strays(job: Job, core: Coreset, allowed: np.ndarray) -> np.ndarray:
+def can_meet_all(job: Job, sampled: int, candidates: int, regions: int) -> bool:
+    """Whether every sampled row may visit every region, and meet every candidate if hubs call for that."""
+    visits = sampled * regions * (job.request.routing == "region")
+    return visits <= TUNING.most_visits and sampled * candidates * job.schema.dim <= TUNING.most_products
+
+
+def _strays(job: Job, core: Coreset, allowed: np.ndarray, regions: int) -> np.ndarray:
     """Marks the sampled rows that must visit every region.
 
-    `avoid` bars a row's neighbours with it, so its hub may be anywhere. That matters if such rows hold
-    a good part of what the picks earn.
+    Beside given points a hub may be anywhere, and a leaf has too few of its rows to tell where. So it may be
+    where `avoid` bars a row's neighbours with it. That matters if such rows hold a good part of what the
+    picks earn.
     """
+    sampled, candidates = len(core.sampled) * len(job.rows), len(allowed) * len(job.rows)
+    if core.evidence.is_beside_given and can_meet_all(job, sampled, candidates, regions):
+        return np.ones(len(core.sampled), bool)
     if not job.request.avoid:
         return np.zeros(len(core.sampled), bool)
     share = _STRAY_SHARES[core.evidence.is_safe] * core.evidence.earned

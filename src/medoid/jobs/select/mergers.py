@@ -11,7 +11,7 @@ from medoid.errors import TooLarge
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.jobs.select.common import costs_of, frame_of, problem_of, sizes_of, task_of
 from medoid.jobs.select.intake import Intake, Turns
-from medoid.jobs.select.leaves import TRIAL, TRIAL_ERROR, LeafReport, Leaves
+from medoid.jobs.select.leaves import TRIAL, TRIAL_ERROR, LeafReport, Leaves, can_meet_all
 from medoid.jobs.select.leaves import stage as leaf_stage
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage
 from medoid.rows.ipc import encode_table
@@ -197,7 +197,11 @@ def wanted(leaves: Leaves) -> merge.Wanted:
     # A hub must not be priced so low that every row passes for one, by what it gains from itself.
     rows = min(leaves.count("sampled"), leaves.count("candidates"))
     hub = leaves.total("left") / unit * max(evidence.hub, 1.05 / GREEDY.price / max(rows, 1))
-    return merge.Wanted(unit, hub if evidence.radius else math.inf, evidence.radius, evidence.places > 0)
+    if evidence.is_safe:
+        return merge.Wanted(unit, math.inf, 0.0, False)
+    counts = leaves.count("sampled"), leaves.count("candidates"), len(leaves.reports[0].counts)
+    is_thorough = not evidence.is_beside_given or can_meet_all(leaves.job, *counts)
+    return merge.Wanted(unit, hub, evidence.radius, is_thorough, is_beside_given=evidence.is_beside_given)
 
 
 def stage(job: Job, leaves: Leaves, work: list[tuple[list[Pull], MergeOrder]], reason: str) -> Stage:
@@ -232,7 +236,7 @@ def trial(job: Job, reports: Reports) -> Stage | None:
         return Stage(name=TRIAL, round=0, tasks=(task,), reason="one leaf shows how much all would send")
     leaf = Leaves(job, TRIAL, [msgspec.msgpack.decode(reports[TRIAL][0], type=LeafReport)])
     times, most = sum(job.rows) / job.rows[largest], MAX_MERGERS * leaf.costs.most_picks
-    # Served rows visit no more mergers than usual, and those can take any number of picks in turns.
+    # So many served rows visit no more mergers than usual, and those take any number of picks in turns.
     is_served = replace(leaf.evidence, earned=min(leaf.evidence.earned + TRIAL_ERROR, 1)).is_served
     if leaf.count("picks") * times > most and not is_served:
         raise _too_many(job, leaf, round(leaf.count("candidates") * times), most // 2)
