@@ -74,7 +74,9 @@ class Target:
         return gains[len(centres) - len(picks) :]
 
 
-def trial(problem: Problem, target: Target, picks: np.ndarray, is_own: np.ndarray) -> tuple[float, ...]:
+def trial(
+    problem: Problem, target: Target, picks: np.ndarray, is_own: np.ndarray
+) -> tuple[float, float, float, float]:
     """Of other rows than the picks' own: what is left to gain, and that times `Evidence`'s three shares."""
     some = target.take(*Urn(target.weight * ~is_own).draw(TUNING.trial_rows, problem.salt(4)))
     if not len(some):
