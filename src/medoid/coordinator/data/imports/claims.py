@@ -138,6 +138,13 @@ def _strays_key(key: str) -> str:
     return f"{key[:-6]}{turn_of(key) - 1:06}~"
 
 
+async def with_unfinished(store: Etcd, under: str) -> tuple[Claims, list[Import]]:
+    """The claims under a prefix and the collection's imports, as they were at the caller's last read."""
+    at, uid = store.revision, under.partition("/")[0]
+    held, imports = await asyncio.gather(ID_CLAIMS.scan(store, under, at), IMPORTS.scan(store, uid + "/", at))
+    return held, [each.record for each in imports]
+
+
 async def claimed_names(store: Etcd, uid: str, prefix_digest: str) -> set[str]:
     return {name for each in await ID_CLAIMS.scan(store, f"{uid}/{prefix_digest}/") for name in each.record}
 
@@ -260,11 +267,10 @@ async def committing(store: Etcd, key: str) -> Op:
     A later import that replaces uncounted files searches for their rows, and finds no staged ones.
     An earlier one that seemed to have stopped may have been finished after all.
     """
-    unfinished = {
-        it.record.number: it.record for it in await IMPORTS.scan(store, key.partition("/")[0] + "/")
-    }
+    held, imports = await with_unfinished(store, key.rpartition("/")[0] + "/")
+    unfinished = {each.number: each for each in imports}
     claims, first = defaultdict[str, dict[str, str]](dict), dict[str, str]()
-    for each in await ID_CLAIMS.scan(store, key.rpartition("/")[0] + "/"):
+    for each in held:
         if not (running := unfinished.get(turn_of(each.key))) or running.stage:
             claims[each.key.partition("+")[0]] |= each.record
         first = each.record if each.key == key else first

@@ -108,9 +108,7 @@ class Imports:
 
     async def _with_stray_rows(self, collection: Collection, made: MadeIds) -> set[str]:
         """The unclaimed files whose IDs rows have, as those of an imported export do."""
-        revision = (await self._etcd.txn((), ())).revision
-        unfinished = [each.record for each in await IMPORTS.scan(self._etcd, collection.uid + "/", revision)]
-        held = await ID_CLAIMS.scan(self._etcd, claims.keys_for(collection.uid, made), revision)
+        held, unfinished = await claims.with_unfinished(self._etcd, claims.keys_for(collection.uid, made))
         names = await asyncio.to_thread(claims.unclaimed, held, unfinished, made)
         if collection.schema.id_type != "string" or not names:
             return set()
