@@ -74,6 +74,7 @@ def test_each_column_of_ids_is_followed_by_itself(shared, load, ids, kind):
         load(table.path, replace=True)
         load(table.path, id_column="caption")
     assert ids() == [0, 1, 2, 10, 11, 12]
+    assert [load(table.path, id_column=each, skip_known=True).rows for each in (None, "caption")] == [0, 0]
     table.delete("id = 1")
     load(table.path)
     assert ids() == [0, 2, 10, 11, 12]

@@ -32,7 +32,9 @@ from medoid.readers.tables.succession import (
     as_addition,
     digest_of_pieces,
     import_of,
+    mark_of,
     marks_as_files,
+    marks_had,
 )
 from medoid.rows.schema import Schema
 
@@ -104,7 +106,11 @@ def plan_import(
     if plan:
         is_passed = np.unpackbits(np.frombuffer(plan.passed + b"\0", np.uint8), count=len(shards)) > 0
     else:
-        had = {**known, **adopted}
+        had = {
+            **known,
+            **adopted,
+            **(marks_had(table, list(marks.values()), earlier.tables, known) if table else {}),
+        }
         versions = [version_known(shard.files, marks[shard], had) for shard in shards]
         is_passed = _known(versions, overlaps)
     source.notes += notes
@@ -119,7 +125,7 @@ def plan_import(
         )
         table, is_passed = addition or table, is_passed & bool(addition)
     read, passed = np.flatnonzero(~is_passed).tolist(), np.flatnonzero(is_passed).tolist()
-    noted = {}
+    noted = mark_of(table.new) if table else {}
     if overlaps and not (layout.tables or options.row_numbers) and sum(bool(it.rows) for it in shards) > 1:
         refuse_withdrawn(marks, is_passed.tolist(), {} if plan else known, overlaps)
         noted = marks_of_corrections(source.drawn, marks, known)
@@ -177,7 +183,12 @@ def _following(
         raise Forbidden(f"{table.at.location} now holds another table than the one that was given")
     column = common_id_column([first], options.id_column) or ""
     own = TableInfo(
-        table=table.at, key="", signs=table.signs, pieces=digest_of_pieces(marks), id_column=column
+        table=table.at,
+        key="",
+        signs=table.signs,
+        pieces=digest_of_pieces(marks),
+        count=len(marks),
+        id_column=column,
     )
     unfinished = [each.table.new for each in earlier.plans if each.table]
     return import_of(

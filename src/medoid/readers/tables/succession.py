@@ -89,6 +89,22 @@ def as_addition(
     return replace(planned, adds_to=pieces, is_doubted=False) if is_whole and not planned.joins else None
 
 
+def mark_of(table: TableInfo) -> dict[str, str]:
+    """For all its pieces at once. An import by another column of IDs replaces the mark of each."""
+    return {digest(["table", table.key]): table.pieces}
+
+
+def marks_had(
+    planned: TableImport, marks: Sequence[Known], earlier: Sequence[TableInfo], known: Known
+) -> Known:
+    """Those of its last import, if it still begins with the same pieces."""
+    for each in earlier:
+        is_known = each.key == planned.new.key and mark_of(each).items() <= known.items()
+        if is_known and digest_of_pieces(marks[: each.count]) == each.pieces:
+            return {key: version for own in marks[: each.count] for key, version in own.items()}
+    return {}
+
+
 def marks_as_files(
     shards: Sequence[Shard], listed: Sequence[File], options: ReadOptions, known: Known
 ) -> dict[Shard, Known]:
