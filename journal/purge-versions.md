@@ -56,7 +56,8 @@ of innocent IDs.
 ## The search
 
 `tests/search/entries.py` plays inserts, deletes, imports, snapshots and purges beside faults, backups and restores.
-Both of its fixed seeds fail on release 0.7.0. Seed 2 shows entries that are gone, and seed 1 a snapshot that still has purged ones.
+On release 0.7.0, seed 2 shows entries that are gone, and seed 1 a snapshot that still has purged ones. Some 25 new seeds
+found nothing here, three of them with splits. It has no jobs and no accepted losses.
 
 ## Left
 

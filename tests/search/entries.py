@@ -46,12 +46,12 @@ class Entries(Model):
 
 
 class Annotator:
-    def __init__(self, cluster, draw):
+    def __init__(self, cluster, draw, keys):
         self._cluster, self._draw, self._numbers = cluster, draw, itertools.count()
-        self._written, self._files = [], {}
+        self._keys, self._written, self._files = keys, [], {}
         self.purged_notes = set()
         self.model, self.saved = Entries(), {}
-        rows = cluster.client().create_collection("rows", DIM, partitions=draw.choice([1, 3]))
+        rows = cluster.client().create_collection("rows", DIM, partitions=draw.choice([1, 3]), split_at=100)
         rows.insert(_ROWS, vectors(_ROWS))
         self._notes = rows.annotate("notes")
 
@@ -138,7 +138,7 @@ class Annotator:
         return patiently(lambda: self._notes.begin_import(asked)).import_id
 
     def _new_entries(self):
-        keys = self._draw.sample(_ROWS, self._draw.choice([2, 6]))
+        keys = self._draw.sample(self._keys, self._draw.choice([2, len(self._keys) // 2]))
         entries = {key: (self._draw.choice(_ROWS), f"<note {next(self._numbers)}>") for key in keys}
         self._written += entries.items()
         return entries
@@ -154,7 +154,8 @@ def play(seed, folder, steps=30, tell=lambda _: None):
     draw = random.Random(seed)
     with World(seed, 200 * steps) as world, Cluster(folder) as cluster:
         cluster.up(nodes=4, coordinators=2)
-        operator = Operator(world, cluster, draw, [user := Annotator(cluster, draw)])
+        user = Annotator(cluster, draw, _ROWS if seed % 3 else range(400))  # so many make it split
+        operator = Operator(world, cluster, draw, [user])
         weights = _USERS | {name: usual * draw.choice([0, 1, 2]) for name, usual in _OPERATORS.items()}
         for name in draw.choices(list(weights), list(weights.values()), k=steps):
             tell(name)
