@@ -81,7 +81,7 @@ async def cut_and_repeat(data, monkeypatch):
         *JobRoutes(
             data, executor := Executor(data.context, data), Jobs(data.context, data, executor)
         ).routes(),
-        *TransferRoutes(data, Transfers(data)).routes(),
+        *TransferRoutes(data, Transfers(data), executor.verdicts).routes(),
     )
 
     async def send(method, path, message=None, meanwhile=lambda: None):

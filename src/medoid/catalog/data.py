@@ -1,5 +1,6 @@
 """The records of collections and their files. Each table's comment gives its key."""
 
+from itertools import starmap
 from typing import Any, ClassVar, Literal, Self
 
 import msgspec
@@ -13,7 +14,7 @@ from medoid.catalog.segment_names import OLD_SEGMENTS
 from medoid.catalog.tables import TABLES, InBackup, Stored, Table
 from medoid.errors import Conflict
 from medoid.rows.annotating import NEAREST, REPRESENTATIVE
-from medoid.rows.schema import ID, Schema
+from medoid.rows.schema import ID, Origin, Schema
 
 
 class File(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
@@ -82,6 +83,22 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     against_digest: str = ""
     sets: list[Relative] | None = None
     """The collections whose IDs a match finds. Release 0.7.0 did not say."""
+    origins: dict[str, Origin] = {}
+    """Those of the columns of `where`, which decide what it means."""
+
+    @property
+    def set_digest(self) -> str:
+        """Without the epoch that a collection's has."""
+        return self.against_digest.partition("@")[0]
+
+
+class Lent(msgspec.Struct, frozen=True, array_like=True):
+    """The epoch at which a job read another annotation's columns."""
+
+    uid: str
+    epoch: int
+    is_kept: bool = False
+    """Merges keep its entries, as they do a snapshot's, and no purge has taken one."""
 
 
 class Judged(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -95,6 +112,16 @@ class Judged(msgspec.Struct, frozen=True, omit_defaults=True):
     """The annotation's own first epoch with these verdicts."""
     earlier: tuple["Judged", ...] = ()
     """Those before updates, oldest first, as far as the annotation's snapshots still have them."""
+    lent: tuple[Lent, ...] | None = None
+    """Release 0.7.0 kept none."""
+    is_thinned: bool = False
+    """A purge has taken entries for naming its rows."""
+
+    @property
+    def epochs_read(self) -> tuple[Lent, ...]:
+        if self.lent is None:
+            return tuple(starmap(Lent, self.recipe.epochs.items())) if self.recipe else ()
+        return self.lent
 
     @property
     def bare(self) -> "Judged":
@@ -106,6 +133,16 @@ class Judged(msgspec.Struct, frozen=True, omit_defaults=True):
         if since is None:
             return void
         return msgspec.structs.replace(void, since=since, earlier=(*self.earlier, self.bare))
+
+    def thinned(self, since: int) -> "Judged":
+        return msgspec.structs.replace(self, is_thinned=True, since=since, earlier=(*self.earlier, self.bare))
+
+    def committed(self, before: int, epoch: int) -> "Judged":
+        """After the annotation's epoch `before`. If it has changed no entry, what held still does."""
+        earlier = self.earlier
+        if epoch == before and earlier and (since := earlier[-1].since) < epoch:
+            earlier += tuple(msgspec.structs.replace(it, since=epoch) for it in earlier if it.since == since)
+        return msgspec.structs.replace(self, since=epoch, earlier=earlier)
 
     def at(self, epoch: int) -> "Judged":
         """Of the annotation."""
@@ -145,6 +182,8 @@ class Collection(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def least_format(self) -> int:
         if self.matched_against and self.matched_against != self.matched_against.whole:
+            return 8
+        if self.judged and (self.judged.lent or self.judged.is_thinned):
             return 8
         return 7 if self.turn else 5 if self.annotates else 1
 

@@ -43,7 +43,7 @@ def after_update(annotation: Collection, recipe: Recipe | None, epoch: int) -> C
     """An update against other rows writes every entry anew from `epoch` on, so the last job's links end."""
     if not (recipe and recipe.sets is not None and (last := annotation.recipe)):
         return annotation
-    if last.against_digest == recipe.against_digest:
+    if last.set_digest == recipe.set_digest:
         return with_links(annotation, (each for each in recipe.sets if not _is_open(annotation, each)))
 
     def has_ended(link: Relative) -> bool:

@@ -76,9 +76,9 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         routes = [
             *top.routes(),
             *collection_routes(data, executor.frame, steward.purger.dry_run, steward.acceptor.accept),
-            *DownloadRoutes(data).routes(),
+            *DownloadRoutes(data, executor.verdicts).routes(),
             *JobRoutes(data, executor, jobs).routes(),
-            *TransferRoutes(data, transfers).routes(),
+            *TransferRoutes(data, transfers, executor.verdicts).routes(),
         ]
         checks: list[Check] = [
             data.health,

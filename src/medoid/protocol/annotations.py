@@ -37,6 +37,7 @@ class Unjudged(msgspec.Struct, frozen=True):
 
 
 COUNT_UNJUDGED = Rpc("files.unjudged", Unjudged, int)
+"""Only coordinators of release 0.7.0 ask."""
 
 
 async def fetch_entries(peers: Peers, partition: PartitionRef) -> Callable[[pa.Table], pa.Table]:

@@ -9,8 +9,8 @@ from medoid.rows.annotating import Names
 from medoid.rows.placement import Span
 from medoid.rows.schema import Schema
 
-Other = tuple[Sequence[PartitionRef], Names, int | None]
-"""Its partitions, and the `names` and `since` of their joins."""
+Other = tuple[Sequence[PartitionRef], Names, int | None, int | None]
+"""Its partitions, the `names` and `since` of their joins, and any other epoch to read them at."""
 
 
 def with_joins(own: Sequence[PartitionRef], others: Sequence[Other], schema: Schema) -> list[PartitionRef]:
@@ -22,7 +22,9 @@ def with_joins(own: Sequence[PartitionRef], others: Sequence[Other], schema: Sch
     ]
 
 
-def _join(index: int, count: int, others: Sequence[PartitionRef], names: Names, since: int | None) -> Join:
+def _join(
+    index: int, count: int, others: Sequence[PartitionRef], names: Names, since: int | None, at: int | None
+) -> Join:
     """Both began with the same count of partitions, and either may have doubled it since."""
     first, pieces = index * len(others) // count, []
     for other in others[first : max((index + 1) * len(others) // count, first + 1)]:
@@ -33,4 +35,5 @@ def _join(index: int, count: int, others: Sequence[PartitionRef], names: Names, 
             stop = min((index + 1) * ours, piece.span.stop * theirs)
             if piece.segments and start < stop:
                 pieces.append(Piece(piece.segments, Span(start, stop, finest)))
-    return Join(tuple(pieces), others[first].epoch, names, others[first].size * len(others) // count, since)
+    epoch = others[first].epoch if at is None else at
+    return Join(tuple(pieces), epoch, names, others[first].size * len(others) // count, since)

@@ -19,7 +19,6 @@ from medoid.coordinator.data.replicas.blobs import Blobs
 from medoid.coordinator.data.replicas.files import Replicas
 from medoid.coordinator.data.search import Search
 from medoid.coordinator.data.snapshots import Snapshots
-from medoid.coordinator.data.unjudged import SavedVerdicts
 from medoid.coordinator.data.usage import RECORD_EVERY, Usage
 from medoid.coordinator.data.writes.backlog import Backlog
 from medoid.coordinator.data.writes.intake import Intake
@@ -52,7 +51,6 @@ class Data:
         self.snapshots = Snapshots(
             context, clock, replicas, self.layouts, self.sealer, self.blobs, self.collections, quota
         )
-        self.verdicts = SavedVerdicts(context, self.snapshots)
         self.rolls = Rolls(context, clock, replicas)
 
     async def health(self) -> Health:

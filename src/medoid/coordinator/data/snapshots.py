@@ -29,6 +29,7 @@ from medoid.catalog.data import (
     Head,
     Import,
     Judged,
+    Recipe,
     Relative,
     SnapshotRecord,
     in_the_way,
@@ -86,6 +87,9 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     owner: str = ""
     relatives: tuple[tuple[str, Relative], ...] = ()
     all_judged: tuple[Judged, ...] = ()
+    recipe: Recipe | None = None
+    """That of the last job, whose options all had."""
+    died: int | None = None
     plain: "Snapshot | None" = None
     """If it has `extras`: itself without them."""
     extras: tuple["Extra", ...] = ()
@@ -100,8 +104,20 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
             for each in extras
             for name, own in each.names.items()
         }
-        schema = msgspec.structs.replace(self.schema, attributes=self.schema.attributes | added)
+        origins = {
+            name: each.snapshot.schema.origins[own]
+            for each in extras
+            for name, own in each.names.items()
+            if own in each.snapshot.schema.origins
+        }
+        schema = msgspec.structs.replace(
+            self.schema, attributes=self.schema.attributes | added, origins=self.schema.origins | origins
+        )
         return msgspec.structs.replace(self, schema=schema, plain=self, extras=tuple(extras))
+
+    def without_vectors(self) -> "Snapshot":
+        """Of one with extras."""
+        return msgspec.structs.replace(self, schema=msgspec.structs.replace(self.schema, dim=0))
 
     def sources(self, ids_as: str) -> list[Source]:
         """For a job whose answer has this snapshot's IDs in that column."""
@@ -128,6 +144,12 @@ class Extra(msgspec.Struct, frozen=True):
     snapshot: Snapshot
     names: Names
     since: int | None = None
+    at: int | None = None
+    """Another epoch than the snapshot's, which merges keep."""
+
+    @property
+    def looks_ahead(self) -> bool:
+        return max(self.since or 0, self.at or 0) > self.snapshot.epoch
 
 
 class Snapshots:
@@ -175,6 +197,8 @@ class Snapshots:
             return await self.take(collection, name, partial, found.uid, team)
         if name is None:
             record = await self._create(found, None, partial, secrets.token_hex(8), team, reads)
+            if found.annotates:  # that may have waited for an update's commit
+                found = (await self._collections.get(collection, found.uid)).record
         else:
             record = await self._undeleted(found, name, SNAPSHOTS.one(reads[0]))
         return await self.open(found, record)
@@ -279,6 +303,8 @@ class Snapshots:
             owner=collection.owner,
             relatives=tuple(each_link(collection.relatives)),
             all_judged=collection.judged.all_at(record.epoch) if collection.judged else (),
+            recipe=collection.recipe,
+            died=record.died,
         )
 
     async def create(
@@ -457,7 +483,7 @@ class Snapshots:
         own, *names = names_of({each.collection: each.schema for each in snapshot.joined}).values()
         # A column of the parent's that has another name here is read as an annotation's is.
         renamed = {name: stored for name, stored in own.items() if name != stored}
-        others = [(*each, None) for each in zip(located, [renamed, *names], strict=True) if each[1]]
+        others = [(*each, None, None) for each in zip(located, [renamed, *names], strict=True) if each[1]]
 
         async def build() -> list[list[PartitionRef]]:
             return [await asyncio.to_thread(with_joins, located[0], others, snapshot.schema), *located]
@@ -467,13 +493,20 @@ class Snapshots:
     async def _partitions_with_extras(
         self, snapshot: Snapshot, own: list[PartitionRef]
     ) -> list[PartitionRef]:
-        others = [(await self.partitions(each.snapshot), each.names, each.since) for each in snapshot.extras]
+        others = [
+            (await self.partitions(it.snapshot, it.looks_ahead), it.names, it.since, it.at)
+            for it in snapshot.extras
+        ]
 
         async def build() -> list[list[PartitionRef]]:
             joined = await asyncio.to_thread(with_joins, own, others, snapshot.schema)
             return [joined, own, *(located for located, *_ in others)]
 
-        key = id(own), *((id(located), *names, since) for located, names, since in others), "extras"
+        key = (
+            id(own),
+            *((id(located), *names, *rest) for located, names, *rest in others),
+            snapshot.schema.dim,
+        )
         return (await self._joins.get(key, build))[0]
 
     async def _await_resumed_purges(self, annotation: Collection) -> None:

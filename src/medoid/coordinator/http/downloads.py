@@ -15,6 +15,7 @@ from medoid.coordinator.data.snapshots import Snapshot, refuse_shared_names
 from medoid.coordinator.http.allowance import DOWNLOADS
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import Guard, rows_to_skip, stream_parquet, stream_tables
+from medoid.coordinator.jobs.unjudged import SavedVerdicts
 from medoid.coordinator.purge.downloads import PurgeWatch
 from medoid.errors import BadRequest
 from medoid.rows.filters import all_of
@@ -22,7 +23,7 @@ from medoid.rows.selection import Selection
 
 
 async def chosen(
-    data: Data, call: Call, name: str | None, asked: Selecting, partial: bool = False
+    data: Data, verdicts: SavedVerdicts, call: Call, name: str | None, asked: Selecting, partial: bool = False
 ) -> tuple[Snapshot, Selection]:
     await call.confirm_if_fresh(name, listed(asked.with_) or [])
     team = call.caller.team
@@ -36,12 +37,13 @@ async def chosen(
     )
     if not asked.allow_unjudged:
         columns = selection.result(snapshot.schema).attributes
-        await data.verdicts.require_judged(snapshot, selection.where, columns)
+        await verdicts.require_judged(team, snapshot, selection.where, columns)
     return snapshot, selection
 
 
 class DownloadRoutes:
-    def __init__(self, data: Data) -> None:
+    def __init__(self, data: Data, verdicts: SavedVerdicts) -> None:
+        self._verdicts = verdicts
         self._data = data
 
     def routes(self) -> list[Route]:
@@ -76,7 +78,7 @@ class DownloadRoutes:
         data, asked = self._data, call.body or call.query
         if skip and not all("@" in each for each in listed(asked.with_) or ()):
             raise BadRequest("rows can be skipped only if they never change: give `with` as NAME@SNAPSHOT")
-        snapshot, selection = await chosen(data, call, call.path["snapshot"], asked)
+        snapshot, selection = await chosen(data, self._verdicts, call, call.path["snapshot"], asked)
         wanted, passed = range(len(snapshot.rows)), 0
         if asked.partition is not None:
             if asked.partition + max(asked.count, 1) > len(wanted):

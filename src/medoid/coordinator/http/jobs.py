@@ -15,8 +15,10 @@ from medoid.api.jobs import JobInfo, Picks, Result, Submit
 from medoid.api.results import as_json, outline_of, read_result, reissued, rescored, with_public_names
 from medoid.api.verdicts import VERDICTS_KEY
 from medoid.catalog.jobs import DELETED_JOBS, JOBS, OUTLINES, JobRecord, job_blob, snapshot_keys
+from medoid.coordinator.data.imports.turns import Submitted
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.allowance import DOWNLOADS
+from medoid.coordinator.http.collections import seen_by
 from medoid.coordinator.http.meaning import collection_to_change
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.standing import NOTHING_TO_LOSE
@@ -139,7 +141,8 @@ class JobRoutes:
         others = filter(None, (getattr(asked, role, None) for role in ("against", *OUTSIDE)))
         may_be_fresh = not asked.snapshot or asked.with_ or any("@" not in each for each in others)
         call.request[NOTHING_TO_LOSE] = not (may_be_fresh or asked.save_as or updates)
-        return for_the_record(await self._jobs.submit(asked, call.caller.team, uid, call.caller.digest))
+        sent = Submitted(call.request_id or "", "", seen_by(call))
+        return for_the_record(await self._jobs.submit(asked, call.caller.team, uid, call.caller.digest, sent))
 
     async def _as_committed(self, record: JobRecord) -> JobInfo:
         """NotFound for a new job whose request is in a file, which nothing lists yet."""
@@ -309,7 +312,7 @@ class JobRoutes:
         """As if the job had asked for these columns itself."""
         if record.info.reads and not record.allow_unjudged:
             snapshot, where = await self._data.snapshots.of_job(record), outline_of(result).request.where
-            await self._data.verdicts.require_judged(snapshot, where, columns)
+            await self._executor.verdicts.require_judged(record.info.team, snapshot, where, columns)
 
     async def _with_columns(self, record: JobRecord, result: pa.Table, columns: Sequence[str]) -> pa.Table:
         (scored,) = [each async for each in await self._on_picks("score", record, result, columns)]

@@ -18,6 +18,7 @@ from medoid.coordinator.http.collections import own_uid_if_any, owned, seen_by
 from medoid.coordinator.http.downloads import chosen
 from medoid.coordinator.http.meaning import collection_to_change
 from medoid.coordinator.http.routes import Call, Route
+from medoid.coordinator.jobs.unjudged import SavedVerdicts
 from medoid.coordinator.transfers import sweeping
 from medoid.coordinator.transfers.importing import ImportRequest
 from medoid.coordinator.transfers.service import Transfers
@@ -28,7 +29,8 @@ from medoid.readers.options import read_options
 
 
 class TransferRoutes:
-    def __init__(self, data: Data, transfers: Transfers) -> None:
+    def __init__(self, data: Data, transfers: Transfers, verdicts: SavedVerdicts) -> None:
+        self._verdicts = verdicts
         self._data = data
         self._transfers = transfers
         self._locations = transfers.locations
@@ -82,7 +84,7 @@ class TransferRoutes:
         """Have the nodes write a snapshot to one of the team's locations. The reply comes at once."""
         (asked := call.body).check()
         refuse_unwritable(asked.folder)
-        take = partial(chosen, self._data, call, asked.snapshot, asked, asked.partial)
+        take = partial(chosen, self._data, self._verdicts, call, asked.snapshot, asked, asked.partial)
         call.concludes_on(TRANSFERS, _name(call), partial(_told, call))
         return await self._transfers.submit_export(
             _name(call),

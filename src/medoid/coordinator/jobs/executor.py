@@ -23,6 +23,7 @@ from medoid.coordinator.jobs.crews import Crews
 from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.frames import Frames
 from medoid.coordinator.jobs.sizes import Sizes
+from medoid.coordinator.jobs.unjudged import SavedVerdicts
 from medoid.jobs.kinds import kind_named, resolve
 from medoid.jobs.load import load_of
 from medoid.jobs.request import Request
@@ -46,6 +47,7 @@ class Executor:
         """The IDs of the work that waits for admission."""
         self.crews = Crews(context)
         self.frame = Frames(data, partial(self._all, _SYSTEM, "frame")).of
+        self.verdicts = SavedVerdicts(data, self.stream)
 
     def tasks_waiting(self) -> int:
         """Those that run too, or the figure would fall just because there are enough machines."""

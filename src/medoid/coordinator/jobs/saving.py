@@ -9,7 +9,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.api.collections import ImportInfo, Write
-from medoid.catalog.data import COLLECTIONS, SNAPSHOTS, Collection, Import, Judged, Recipe, Relative
+from medoid.catalog.data import COLLECTIONS, SNAPSHOTS, Collection, Import, Judged, Lent, Recipe, Relative
 from medoid.catalog.etcd import Compare, Op, permitted_by
 from medoid.catalog.jobs import JobRecord, snapshot_keys, still_running
 from medoid.catalog.layout import digest_of
@@ -69,6 +69,8 @@ class Saving:
             await upgrade.require_finished(data.context, "an update against another collection", to=8)
         if await upgrade.is_finished(data.context, to=8):
             recipe = replace(recipe, sets=sets)
+        # An update's own --allow-unjudged is for that update alone.
+        recipe = replace(recipe, allow_unjudged=bool(follows.recipe and follows.recipe.allow_unjudged))
         readable = {each.record.epoch for each in await data.snapshots.stored(record.collection_uid)}
         in_use = set[Judged]()
         for snapshot in await data.snapshots.stored(annotation.uid):
@@ -76,7 +78,7 @@ class Saving:
             in_use |= {last.bare, *(each for each in alike if each.epoch in readable)}
         earlier = *(each for each in follows.earlier if each in in_use), follows.bare
         own = replace(
-            _import_of(record), judged=Judged(info.snapshot, record.epoch, False, recipe, 0, earlier)
+            _import_of(record), judged=replace(await _judged(data, record, recipe), earlier=earlier)
         )
         with permitted_by(await permit_of(data.context.etcd, record.token, record.work)):
             import_id = await data.imports.begin_update(annotation, own, still_running(info))
@@ -151,9 +153,15 @@ async def _draft(data: Data, record: JobRecord, nearest: IdType | None, recipe: 
         await upgrade.require_finished(data.context, "saving a match against several collections", to=8)
     recipe = recipe and replace(recipe, sets=sets)
     new = await data.collections.draft_annotation(info.save_as or "", parent, info.team, uid, columns, sets)
-    return replace(
-        new, uid=uid, judged=Judged(info.snapshot, record.epoch, not info.options, recipe)
-    ).in_turn(1)
+    return replace(new, uid=uid, judged=await _judged(data, record, recipe)).in_turn(1)
+
+
+async def _judged(data: Data, record: JobRecord, recipe: Recipe | None) -> Judged:
+    """The job pins the epochs that it has read until its commit, and merges keep them from then on."""
+    judged = Judged(record.info.snapshot, record.epoch, not record.info.options, recipe)
+    if not (recipe and await upgrade.is_finished(data.context, to=8)):
+        return judged
+    return replace(judged, lent=tuple(Lent(uid, epoch, True) for uid, epoch in recipe.epochs.items()))
 
 
 def _uid_of(record: JobRecord) -> str:

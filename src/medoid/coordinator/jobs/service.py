@@ -9,6 +9,7 @@ import secrets
 import time
 from collections import Counter
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
@@ -21,7 +22,7 @@ from medoid.api.jobs import JobInfo, Submit
 from medoid.api.operations import Gauge, Health
 from medoid.api.results import as_json, json_digest, list_digest
 from medoid.api.verdicts import SubmitVerdicts
-from medoid.catalog.data import SNAPSHOTS
+from medoid.catalog.data import SNAPSHOTS, Collection, Import
 from medoid.catalog.jobs import (
     JOBS,
     REQUEST,
@@ -35,9 +36,11 @@ from medoid.catalog.layout import digest_of
 from medoid.catalog.tables import Stored
 from medoid.catalog.tokens import join_work
 from medoid.coordinator.context import Context
+from medoid.coordinator.data.imports.turns import Submitted
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
 from medoid.coordinator.data.snapshots import Snapshot, refuse_shared_names
+from medoid.coordinator.data.writes.write_leader import UNSAID
 from medoid.coordinator.jobs import refreshing, updating
 from medoid.coordinator.jobs.columns import reads_of, with_short_names
 from medoid.coordinator.jobs.execution import HAND_OVER_SECONDS
@@ -51,7 +54,7 @@ from medoid.coordinator.jobs.saving import require_free
 from medoid.coordinator.jobs.takeover import has_stopped
 from medoid.coordinator.jobs.verdict_requests import common_part, own_fields, sent_source, take_against
 from medoid.coordinator.jobs.verdict_run import VerdictRun
-from medoid.errors import BadRequest, Cancelled, Conflict, NotFound, TooLarge, Unavailable, from_status
+from medoid.errors import BadRequest, Cancelled, Conflict, NotFound, Stale, TooLarge, Unavailable, from_status
 from medoid.jobs.auto.parameter import with_number
 from medoid.jobs.kinds import accept
 from medoid.jobs.plan import ALGORITHM_VERSION, largest_sure_stage
@@ -67,6 +70,7 @@ from medoid.rows.schema import ID
 
 log = logging.getLogger(__name__)
 
+_UNTIMED = Submitted("", "", UNSAID)
 _SUBMITTED_AT_ONCE = 4
 _MOST_LISTS = 1000  # in one field; the nodes are asked about each
 
@@ -100,7 +104,12 @@ class Jobs:
         self._turns = WeakValueDictionary[tuple[str, str, str | None], asyncio.Semaphore]()
 
     async def submit(
-        self, message: Submit | SubmitVerdicts, team: str, uid: str | None = None, token: str = ""
+        self,
+        message: Submit | SubmitVerdicts,
+        team: str,
+        uid: str | None = None,
+        token: str = "",
+        sent: Submitted = _UNTIMED,
     ) -> JobInfo:
         """With `uid`, only on that collection. `token` is a digest."""
         asked, own = (message, None) if isinstance(message, Submit) else (common_part(message), message)
@@ -116,8 +125,18 @@ class Jobs:
         try:
             async with asyncio.timeout(asked.timeout) as deadline, turns:
                 while not (record := await self.catalog.get_or_check_room(job, team)):
-                    if record := await self._accept(asked, own, uid, job, team, token, submitted, submission):
+                    attempt = partial(self._accept, uid, job, team, token, submitted, submission)
+                    if own and (updated := await updating.annotation_of(self._data, own, team)):
+                        filled, asking = updating.filled_in(own, updated), sent._replace(asked=submission)
+                        async with updating.in_turn(self._data, updated, team, asking) as turn:
+                            record = await attempt(common_part(filled), filled, updated, turn)
+                    else:
+                        record = await attempt(asked, own)
+                    if record:
                         break
+        except Stale:  # perhaps only since a copy of this request came first
+            if not (record := await self.catalog.get(job)):
+                raise
         except TimeoutError:
             why = f" within {asked.timeout:g} s" if deadline.expired() else ", as a call timed out"
             raise Unavailable(f"the job's snapshot could not be taken{why}") from None
@@ -293,20 +312,19 @@ class Jobs:
 
     async def _accept(
         self,
-        asked: Submit,
-        own: SubmitVerdicts | None,
         uid: str | None,
         job: str,
         team: str,
         token: str,
         submitted: float,
         submission: str,
+        asked: Submit,
+        own: SubmitVerdicts | None,
+        updated: Collection | None = None,
+        turn: Stored[Import] | None = None,
     ) -> JobRecord | None:
         """Record a job. None means try again: its ID was taken, or its snapshot deleted, meanwhile."""
         as_of = self._context.etcd.revision
-        if (updated := await updating.annotation_of(self._data, own, team)) and own:
-            own = updating.filled_in(own, updated)
-            asked = common_part(own)
         asked, earlier = await refreshing.filled_in(self._data, asked, team)
         snapshot = await self._data.snapshots.take(asked.collection, asked.snapshot, asked.partial, uid, team)
         if not snapshot.schema.dim:
@@ -321,12 +339,16 @@ class Jobs:
         asked, others = await take_outside(self._data, asked, snapshot, team)
         others |= await take_against(self._data.snapshots, own, snapshot, team)
         if updated:
-            others["update"] = await updating.take(self._data, updated, snapshot, asked.partial, team)
+            if not (present := await updating.take(self._data, updated, snapshot, asked.partial, team)):
+                return None
+            others["update"] = present
         fields = {name: getattr(asked, name) for name in Request.__struct_fields__}
         fields["where"] = all_of(asked.where)
         several = await asyncio.to_thread(_several, asked, snapshot)
         if not asked.allow_unjudged:
-            await self._data.verdicts.require_judged(snapshot, *await asyncio.to_thread(reads_of, asked, own))
+            await self._executor.verdicts.require_judged(
+                team, snapshot, *await asyncio.to_thread(reads_of, asked, own)
+            )
         if isinstance(asked.given_where, str):
             several.setdefault("given", []).append(
                 await self._executor.ids(team, snapshot, asked.given_where)
@@ -417,6 +439,9 @@ class Jobs:
             ),
         )
         exists, pin = self._data.snapshots.pin([snapshot, *annotations, *others.values()], job, as_of)
+        if turn and updated:
+            is_free, claiming = updating.claiming(turn, info, updated)
+            exists, pin = [*exists, is_free], [*pin, claiming]
         async with self._data.blobs.staged(files) as (in_time, named):
             lease = self._context.lease.id  # claimed at once, or another would take it for an orphan
             claim = [driving(job, self._context.config.url, lease)] if lease else []

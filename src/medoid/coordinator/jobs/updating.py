@@ -1,6 +1,9 @@
 """`--update`: a dedup or a match that judges only what has changed since its annotation's verdicts."""
 
-from dataclasses import dataclass
+import asyncio
+import contextlib
+import secrets
+from collections.abc import AsyncIterator
 from typing import Any
 
 import msgspec
@@ -10,17 +13,21 @@ from msgspec.structs import replace
 from medoid.api.collections import AUTOMATIC
 from medoid.api.jobs import Cited, JobInfo
 from medoid.api.verdicts import SubmitMatch, SubmitVerdicts
-from medoid.catalog.data import Collection, Judged, Recipe
+from medoid.catalog.data import IMPORTS, Collection, Import, Judged, Recipe
+from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.jobs import JobRecord
+from medoid.catalog.tables import Stored
+from medoid.coordinator import upgrade
 from medoid.coordinator.data.imports.stages import updated_meanwhile
+from medoid.coordinator.data.imports.turns import Submitted
 from medoid.coordinator.data.plane import Data
-from medoid.coordinator.data.snapshots import Extra, Snapshot
+from medoid.coordinator.data.snapshots import Snapshot
+from medoid.coordinator.jobs.changes import Change
 from medoid.coordinator.jobs.verdict_requests import options_in
-from medoid.errors import BadRequest, Conflict, Forbidden
+from medoid.errors import BadRequest, Conflict, Forbidden, Stale, Unavailable
 from medoid.jobs.request import spelled_option
-from medoid.jobs.update import columns
-from medoid.rows.annotating import CHANGED, REPRESENTATIVE, UNCHANGED, names_of
-from medoid.rows.filters import all_of, columns_in, renamed
+from medoid.rows.annotating import names_of
+from medoid.rows.filters import all_of, columns_in, renamed, without_casts
 
 _LONGEST_RECIPE = 32 << 10  # bytes, since the annotation's record holds it
 
@@ -28,7 +35,8 @@ _LONGEST_RECIPE = 32 << 10  # bytes, since the annotation's record holds it
 def recipe_of(record: JobRecord, snapshot: Snapshot, where: str | None, against_digest: str) -> Recipe | None:
     """None if the job's annotation cannot be updated."""
     info = record.info
-    read = {*(columns_in(where) if where else ()), (info.options or {}).get("prefer")}
+    filtered = columns_in(where) if where else set()
+    read = {*filtered, (info.options or {}).get("prefer")}
     names = names_of({each.collection: each.schema for each in snapshot.joined})
     lent = [
         (it, own) for it in snapshot.joined[1:] for name, own in names[it.collection].items() if name in read
@@ -45,6 +53,7 @@ def recipe_of(record: JobRecord, snapshot: Snapshot, where: str | None, against_
         against=next(iter(_followed(info, "against")), None),
         against_note=info.against_note or None,
         against_digest=against_digest,
+        origins={name: origin for name in sorted(filtered) if (origin := snapshot.schema.origin(name))},
     )
     is_short = len(msgspec.json.encode(recipe)) <= _LONGEST_RECIPE
     return recipe if is_short and info.kind in ("dedup", "match") else None
@@ -90,7 +99,7 @@ def filled_in(asked: SubmitVerdicts, annotation: Collection) -> SubmitVerdicts:
         if value is None:
             continue
         if (old := settled.get(name)) and name in ("where", "prefer"):
-            settled[name] = value  # a bare name may have become ambiguous since
+            settled[name] = value  # a bare name or a condition may have become ambiguous since
         if _bare(name, value, owners) != _bare(name, old, owners):
             had = f"no {spelled_option(name)}" if old is None else f"{spelled_option(name)} {old!r}"
             raise BadRequest(
@@ -110,25 +119,58 @@ def filled_in(asked: SubmitVerdicts, annotation: Collection) -> SubmitVerdicts:
 
 
 def _bare(option: str, value: Any, owners: set[str]) -> Any:
-    """With NAME for each COLLECTION.NAME."""
+    """With NAME for each COLLECTION.NAME, and without the casts and quotes that only make it plain."""
 
     def short(name: str) -> str:
         return min((name.removeprefix(f"{owner}.") for owner in owners), key=len)
 
     if value and option == "where":
-        return renamed(value, {name: short(name) for name in columns_in(value) if short(name) != name})
+        return renamed(without_casts(value), {name: f"${short(name)}" for name in columns_in(value)})
     return short(value) if value and option == "prefer" else value
 
 
-async def take(data: Data, annotation: Collection, own: Snapshot, partial: bool, team: str) -> Snapshot:
-    """The annotation's present snapshot."""
+@contextlib.asynccontextmanager
+async def in_turn(
+    data: Data, annotation: Collection | None, team: str, sent: Submitted
+) -> AsyncIterator[Stored[Import] | None]:
+    """An update's turn, which is given back unless a job has claimed it.
+
+    It comes before the snapshots, so each edit is either seen or outranks the update. And it is refused to a
+    request that may be late, which would undo what has been written since.
+    """
+    if not (annotation and await upgrade.is_finished(data.context, to=8)):
+        yield None
+        return
+    turns, sent = data.imports.turns, sent._replace(transfer=sent.transfer or secrets.token_hex(8))
+    turn = (await turns.take(annotation.name, annotation.uid, team, submitted=sent)).import_id
+    try:
+        taken = await IMPORTS.get(data.context.etcd, f"{annotation.uid}/{turn}")
+        if not taken or taken.record.number < annotation.turn:  # an earlier copy of the request took it
+            raise Stale(f"{annotation.name!r} has been written since this request was sent")
+        yield taken
+    finally:
+        with contextlib.suppress(Unavailable):  # then it expires
+            await turns.give_back(annotation.name, turn)
+
+
+def claiming(turn: Stored[Import], job: JobInfo, annotation: Collection) -> tuple[Compare, Op]:
+    """For the transaction that records the job. The turn then ends with that."""
+    judged = annotation.judged and annotation.judged.bare
+    own = replace(turn.record, source=f"job {job.job}", job=job.job, started=job.submitted, judged=judged)
+    return IMPORTS.unchanged(turn), IMPORTS.put(turn.key, own)
+
+
+async def take(
+    data: Data, annotation: Collection, own: Snapshot, partial: bool, team: str
+) -> Snapshot | None:
+    """The annotation's present snapshot. None if an update or a purge has come since its record was read."""
     (_, taken) = (
         await data.snapshots.annotated(own.joined[0] if own.joined else own, [annotation.name], partial, team)
     ).joined
-    if taken.uid != annotation.uid or taken.judged != annotation.judged:
+    if taken.uid != annotation.uid:
         raise updated_meanwhile(annotation.name)
     _require_later(own, taken)
-    return taken
+    return taken if taken.judged == annotation.judged else None
 
 
 def _require_later(own: Snapshot, annotation: Snapshot) -> None:
@@ -139,73 +181,10 @@ def _require_later(own: Snapshot, annotation: Snapshot) -> None:
         )
 
 
-@dataclass(frozen=True)
-class Change:
-    """What has happened since an annotation's verdicts, as columns that jobs can read: see `columns`."""
-
-    annotation: Snapshot
-    snapshot: Snapshot
-    since: int
-    """The parent's epoch that was judged, or 0 if no verdict stands."""
-    filtering: dict[str, tuple[Snapshot, int]]
-    """By uid, the annotations that the filter reads and that have changed, with their judged epochs."""
-    reranked: list[Extra]
-    """The column RERANKED, if `--prefer` reads an annotation that has changed."""
-
-    @staticmethod
-    async def of(data: Data, cited: Cited, snapshot: Snapshot, recipe: Recipe) -> "Change":
-        """`recipe` is the update's own."""
-        annotation = await data.snapshots.cited(cited.collection, cited.uid, cited.snapshot)
-        if not (annotation.judged and (old := annotation.judged.recipe)):
-            raise updated_meanwhile(cited.collection)
-        _require_later(snapshot, annotation)
-        read = columns_in(renamed(recipe.where, snapshot.short_names)) if recipe.where else set()
-        names = names_of({each.collection: each.schema for each in snapshot.joined})
-        changed = [
-            (each, then if (then := old.epochs.get(each.uid, 0)) < each.epoch else 0)
-            for each in snapshot.joined[1:]
-            if old.epochs.get(each.uid) != each.epoch
-        ]
-        filtering = {it.uid: (it, then) for it, then in changed if not read.isdisjoint(names[it.collection])}
-        reranked = [
-            Extra(each, {columns.RERANKED: CHANGED}, then)
-            for each, then in changed
-            if recipe.options.get("prefer") in names[each.collection]
-        ]
-        # Nothing records which rows came after the top ones.
-        stands = old.against_digest == recipe.against_digest and "top" not in recipe.options
-        stands &= old.borrowed == recipe.borrowed and all(each.since for each in reranked)
-        return Change(annotation, snapshot, annotation.judged.epoch if stands else 0, filtering, reranked)
-
-    @property
-    def follows(self) -> Judged:
-        assert self.annotation.judged is not None
-        return self.annotation.judged
-
-    def _own(self, column: str) -> Extra:
-        """Joining the few rows that have changed is the cheaper way, but it cannot show a deleted row."""
-        own = self.snapshot.joined[0] if self.snapshot.joined else self.snapshot
-        return Extra(own, {column: column}, self.since)
-
-    @property
-    def views_of_entries(self) -> list[Snapshot]:
-        """Those in which the "lapsed" job finds all the entries that no longer hold."""
-        views = [self.annotation.with_extras([self._own(UNCHANGED)])]
-        has_entry = Extra(self.annotation, {columns.HAS_ENTRY: UNCHANGED}, self.annotation.epoch)
-        of_rows = self.snapshot.with_extras([has_entry, *self.reranked])
-        return views + [of_rows] * bool(self.filtering or self.reranked)
-
-    def for_dedup(self) -> Snapshot:
-        verdicts = Extra(self.annotation, {columns.KEPT: "kept", columns.REPRESENTATIVE: REPRESENTATIVE})
-        return self.snapshot.with_extras([self._own(CHANGED), verdicts, *self.reranked])
-
-    def for_match(self, where: str | None) -> tuple[Snapshot, str | None]:
-        """With a filter for the rows to judge. One with no entry may not have passed `where` before."""
-        extras = [
-            Extra(it, {UNCHANGED + uid: UNCHANGED}, since) for uid, (it, since) in self.filtering.items()
-        ]
-        changed = " or ".join(
-            [f'"{CHANGED}"', *(f'"{name}" is null' for each in extras for name in each.names)]
-        )
-        snapshot = self.snapshot.with_extras([self._own(CHANGED), *extras])
-        return snapshot, all_of([where, changed] if where else changed)
+async def change_of(data: Data, cited: Cited, snapshot: Snapshot, recipe: Recipe) -> tuple[Change, Judged]:
+    """With the verdicts that it follows. `recipe` is the update's own."""
+    annotation = await data.snapshots.cited(cited.collection, cited.uid, cited.snapshot)
+    if not ((judged := annotation.judged) and judged.recipe):
+        raise updated_meanwhile(cited.collection)
+    _require_later(snapshot, annotation)
+    return await asyncio.to_thread(Change.for_update, snapshot, annotation, judged, recipe), judged

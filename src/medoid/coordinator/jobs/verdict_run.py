@@ -3,6 +3,7 @@
 import contextlib
 from collections.abc import AsyncGenerator
 from functools import partial
+from typing import Any
 
 import msgspec
 import pyarrow as pa
@@ -14,14 +15,15 @@ from medoid.catalog.data import BLOBS, Recipe
 from medoid.catalog.jobs import ROWS, job_blob, part_name, still_running
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs import updating
+from medoid.coordinator.jobs.changes import Change
 from medoid.coordinator.jobs.execution import Execution
 from medoid.coordinator.jobs.gathering import GatheringRun, rows_in
 from medoid.coordinator.jobs.saving import Saving
 from medoid.errors import Conflict, TooLarge
 from medoid.jobs.kinds import kind_named
-from medoid.jobs.match.options import UPDATE
 from medoid.jobs.plan import largest_sure_stage
 from medoid.jobs.request import Request
+from medoid.jobs.shares.standing import RULE
 from medoid.jobs.tasks import Job
 from medoid.jobs.update.lapsed import GONE, check_gone
 from medoid.rows.annotating import NEAREST
@@ -84,7 +86,7 @@ class VerdictRun(GatheringRun):
         return pa.table({}, metadata={key: msgspec.json.encode(value) for key, value in stored.items()})
 
     async def _version_matched(self) -> str:
-        """With its epoch, since a row that was purged and written again has lost the entries naming it."""
+        """With its epoch, by which release 0.7.0 tells whether a purge may have taken entries."""
         for each in (each for each in self._record.info.reads or () if each.role == "against"):
             other = await self._data.snapshots.cited(each.collection, each.uid, each.snapshot)
             return f"{each.digest}@{other.epoch}"
@@ -96,8 +98,8 @@ class VerdictRun(GatheringRun):
         """Stages the deletes of the entries that have lapsed, and gives the job that judges the rest."""
         if recipe is None:
             raise TooLarge("the update's options are too long to be recorded")
-        change = await updating.Change.of(self._data, annotation, snapshot, recipe)
-        saving = await Saving.of_update(self._data, self._record, change.follows, recipe)
+        change, follows = await updating.change_of(self._data, annotation, snapshot, recipe)
+        saving = await Saving.of_update(self._data, self._record, follows, recipe)
         gone, size = [pa.array([], ARROW_TYPES[job.schema.id_type])], 0
         async with contextlib.aclosing(self._lapsed(job, change)) as lapsed:
             async for column, ids in lapsed:
@@ -106,27 +108,30 @@ class VerdictRun(GatheringRun):
                     check_gone(size := size + ids.nbytes)
                 else:
                     await saving.delete(ids)
+        snapshot = change.of_rows
+        job = replace(
+            job, schema=snapshot.schema, options=job.options | {RULE: msgspec.to_builtins(change.rule)}
+        )
         if job.kind == "match":
-            snapshot, where = change.for_match(job.request.where)
-            job = replace(
-                job, request=replace(job.request, where=where), options=job.options | {UPDATE: True}
-            )
-            return replace(job, schema=snapshot.schema), snapshot, saving
-        info, listed, snapshot = self._record.info, pa.table({ID: pa.chunked_array(gone)}), change.for_dedup()
+            return replace(job, request=replace(job.request, where=change.sieve)), snapshot, saving
+        info, listed = self._record.info, pa.table({ID: pa.chunked_array(gone)})
         await self._data.quota.reserve(info.team, jobs=size)
         if not await self._data.blobs.put_if(still_running(info), job_blob(info, GONE), encode_table(listed)):
             raise Conflict("the job has ended meanwhile")
-        job = replace(job, kind="dedup-update", schema=snapshot.schema, attachments={GONE: len(listed)})
+        job = replace(job, kind="dedup-update", attachments={GONE: len(listed)})
         return job, snapshot, saving
 
-    async def _lapsed(
-        self, job: Job, change: updating.Change
-    ) -> AsyncGenerator[tuple[str, pa.ChunkedArray], None]:
+    async def _lapsed(self, job: Job, change: Change) -> AsyncGenerator[tuple[str, pa.ChunkedArray], None]:
         """That job's outputs by their column, in lists that are the same for every driver."""
         waiting: list[pa.Table] = []
-        options = {GONE: True} if job.kind == "dedup" else {}
-        for number, view in enumerate(change.views_of_entries):
-            request = job.request if view.schema.dim else Request()
+        views: list[tuple[Snapshot, Request, dict[str, Any]]] = [(change.of_entries, Request(), {})]
+        if change.rule.sees_more:
+            views.append(
+                (change.of_rows.without_vectors(), job.request, {RULE: msgspec.to_builtins(change.rule)})
+            )
+        if job.kind == "dedup":
+            views[-1][2][GONE] = True
+        for number, (view, request, options) in enumerate(views):
             own = Job(kind="lapsed", request=request, schema=view.schema, rows=view.rows, options=options)
             async with self._executor.execute(self._work(own, view, {}, f"-lapsed-{number}")) as execution:
                 self._execution, self._obstacle = execution, None

@@ -16,9 +16,11 @@ from medoid.catalog import etcd
 from medoid.catalog.data import BLOBS, HEADS, LAST_JOBS, RETIRED, RETIRED_BY_PURGE, SNAPSHOTS
 from medoid.catalog.jobs import JobCatalog
 from medoid.catalog.layout import digest_of
+from medoid.catalog.lending import retire_epochs
 from medoid.catalog.purges import PURGES, Purge
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.search import live_at
 from medoid.coordinator.purge.reach import Reach
 from medoid.coordinator.purge.reports import erase_reports
 from medoid.errors import Unavailable
@@ -95,6 +97,15 @@ class Erasure:
         await self._etcd.in_batches(
             etcd.only_if([BLOBS.unchanged(each)], [BLOBS.delete(each.key)]) for each in self.reach.frames
         )
+        purge, reach = self.stored.record, self.reach
+        # No verdict rests on the entry of a row that has itself been purged.
+        if reach.collection and reach.collection.annotates and (purge.columns or not purge.part_of):
+            changes = reach.segments.changes()
+
+            def loses_entries(epoch: int) -> bool:
+                return epoch <= purge.through and any([reach.obstacle, *live_at(changes, [epoch])])
+
+            await retire_epochs(self._etcd, uid, loses_entries)
 
     async def _erase_results(self) -> None:
         """Each compares with what was searched: a job that has been kept since waits for the next step."""

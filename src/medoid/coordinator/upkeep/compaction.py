@@ -16,6 +16,7 @@ from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, IMPORTS, Collection
 from medoid.catalog.fallbacks import FALLBACKS
 from medoid.catalog.jobs import any_running
 from medoid.catalog.layout import Layout, Pruned, Segment, Tablet
+from medoid.catalog.lending import kept_epochs
 from medoid.catalog.losses import ROWS_GONE
 from medoid.catalog.purges import PURGES
 from medoid.coordinator.context import Context
@@ -152,7 +153,11 @@ class Compaction:
         epochs: list[int] = []
         if any(tablet.dead or any(s.shared for s in tablet.segments) for tablet in layout.tablets):
             # Read after the head: any snapshot that is made later has the head's epoch or a later one.
-            epochs = sorted({stored.record.epoch for stored in await self._snapshots.stored(uid)})
+            kept = {stored.record.epoch for stored in await self._snapshots.stored(uid)}
+            # After the snapshots, since a job pins one until its verdicts name the epoch.
+            epochs = sorted(
+                kept | await kept_epochs(self._context.etcd, uid) if collection.annotates else kept
+            )
         written = [(file.holders, file.size) for _, file in self._unsurveyed]
 
         def room_in(layout: Layout) -> Callable[[], DiskRoom]:

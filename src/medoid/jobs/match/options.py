@@ -6,8 +6,6 @@ from medoid.errors import BadRequest, TooLarge
 from medoid.rows.schema import Schema
 
 MAX_TOP = 1_000_000
-UPDATE = "update"
-"""Among the options of a job whose filter passes only an update's rows, which may be none."""
 
 
 class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):

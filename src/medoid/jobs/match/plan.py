@@ -10,12 +10,13 @@ import pyarrow as pa
 
 from medoid.jobs.kind import Kind
 from medoid.jobs.match import against
-from medoid.jobs.match.options import UPDATE, Options
+from medoid.jobs.match.options import Options
 from medoid.jobs.regions.sampling import on_shares
 from medoid.jobs.request import with_seed
-from medoid.jobs.shares import eligible
+from medoid.jobs.shares import eligible, standing
 from medoid.jobs.tasks import OUTPUT_COPIES, Inputs, Job, Output, Pull, Reports, Stage, Task, text_bytes
 from medoid.kernels import exact
+from medoid.rows.filters import filter_mask
 from medoid.rows.schema import ID, VECTOR, to_matrix
 
 _BLOCK_BYTES = 64 << 20  # of the vectors that one pass takes, as float32
@@ -42,7 +43,7 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
     level = sum(name.startswith("gather") for name in reports)
     last = f"gather-{level}" if level else "match"
     counts = [msgspec.msgpack.decode(report, type=Counts) for report in reports[last]]
-    if UPDATE not in job.options:
+    if standing.RULE not in job.options:
         eligible.check_matched(job, sum(points for points, *_ in counts))
     if len(counts) == 1 or (level and "top" not in job.options):
         return None
@@ -73,10 +74,19 @@ def run_task(job: Job, stage: str, task: Task, inputs: Inputs) -> Output:
         if "top" in job.options:
             rows = rows.take(_top(job, rows["similarity"].to_numpy()))
     else:
-        own = eligible.points(inputs.share, eligible.counted(job, inputs))
+        own = eligible.points(inputs.share, _to_judge(job, inputs.share, inputs))
         others = against.joined([inputs.attachments[name] for name in task.attachments])
         rows, points = _passing(job, own, others, inputs), len(own)
     return Output(rows, msgspec.msgpack.encode((points, len(rows), _bytes(rows))), np.array([0, len(rows)]))
+
+
+def _to_judge(job: Job, share: pa.Table, inputs: Inputs) -> np.ndarray:
+    """An update's own filter is only a sieve, and its rule has the user's."""
+    if standing.RULE not in job.options:
+        return eligible.counted(job, inputs)
+    where = standing.Rule.of(job).where
+    passes = filter_mask(where, share, job.schema) if where else np.ones(len(share), bool)
+    return standing.Standing.of(job, share, passes).opened
 
 
 def _top(job: Job, similarity: np.ndarray) -> np.ndarray:
@@ -123,4 +133,12 @@ def _figures(job: Job, reports: Sequence[bytes]) -> dict[str, Any]:
     return {"rounds": 1, "points": points, "rows": rows}
 
 
-KIND = Kind(next_stage, run_task, with_seed, sure_stages=_sure_stages, options=Options, figures=_figures)
+KIND = Kind(
+    next_stage,
+    run_task,
+    with_seed,
+    standing.attributes,
+    sure_stages=_sure_stages,
+    options=Options,
+    figures=_figures,
+)

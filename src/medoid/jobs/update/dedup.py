@@ -40,13 +40,11 @@ from medoid.jobs.regions.stages import (
     seconds_for,
     with_room,
 )
-from medoid.jobs.shares import eligible
+from medoid.jobs.shares import eligible, standing
 from medoid.jobs.sweep import USUAL_ID
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task, text_bytes
-from medoid.jobs.update import columns
 from medoid.jobs.update.lapsed import GONE
 from medoid.kernels.codes import Space
-from medoid.rows.annotating import CHANGED
 from medoid.rows.schema import ARROW_TYPES, ID, VECTOR, to_matrix
 
 _OWN = "sift", "chart", "send", "meet", "claim"
@@ -154,11 +152,9 @@ def _sorted_out(job: Job, task: Task, inputs: Inputs) -> tuple[pa.Table, np.ndar
     """All the share's rows, and the places of the settled and of the open ones."""
     share, passes = inputs.share, eligible.counted(job, inputs)
     assert share is not None
-    stands = share[CHANGED].is_null().to_numpy() & share[columns.KEPT].is_valid().to_numpy()
-    stands &= ~columns.is_reranked(share)
-    kept = stands & share[columns.KEPT].fill_null(False).to_numpy()
-    dropped = np.flatnonzero(stands & ~kept & columns.naming_others(share[ID], share[columns.REPRESENTATIVE]))
-    named = share[columns.REPRESENTATIVE].take(dropped)
+    stands = ~standing.Standing.of(job, share, passes).opened
+    kept, named = stands & share[standing.KEPT].fill_null(False).to_numpy(), share[standing.REPRESENTATIVE]
+    named = named.take(dropped := np.flatnonzero(stands & ~kept & standing.naming_others(share[ID], named)))
     distinct = pa.table({ID: named.unique()})
     lost = distinct[ID].filter(eligible.has_id(distinct, inputs.attachments[GONE].column(0)))
     stands[dropped[pc.is_in(named, lost.combine_chunks()).to_numpy()]] = False
@@ -263,7 +259,7 @@ KIND = Kind(
     next_stage,
     run_task,
     whole.KIND.resolve,
-    lambda job: {*whole.KIND.attributes(job), *columns.in_schema(job)},
+    lambda job: {*whole.KIND.attributes(job), *standing.attributes(job)},
     moves_all_rows=True,
     figures=_figures,
 )

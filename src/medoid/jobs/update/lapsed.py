@@ -1,10 +1,12 @@
 """The "lapsed" job: the IDs of an annotation's entries that no longer hold.
 
-On the annotation, it finds those whose rows were deleted or replaced. On the parent, it finds those whose
-rows have stopped passing the filter or have another rank, as another annotation has changed.
+On the annotation, it finds those whose rows were deleted or replaced. On the parent, a `Rule` finds
+those whose rows have stopped passing the filter or have another rank.
 
-For a dedup it also gives, in outputs with the column GONE, the representatives that are kept no longer.
+With the option GONE it also gives, in outputs with that column, the representatives that are kept no longer.
 They are sought among those that entries name, since a user may have deleted or edited their own entries.
+
+With COUNTS its outputs only report how many of the rows that pass its own filter an update would change.
 """
 
 import itertools
@@ -18,16 +20,16 @@ from medoid.jobs.kind import Kind
 from medoid.jobs.regions import numbering
 from medoid.jobs.regions.sampling import on_shares
 from medoid.jobs.regions.stages import in_small_pieces
-from medoid.jobs.request import columns_read
-from medoid.jobs.shares import eligible
+from medoid.jobs.shares import eligible, standing
+from medoid.jobs.shares.standing import RULE, Standing
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task, text_bytes
-from medoid.jobs.update import columns
-from medoid.rows.annotating import REPRESENTATIVE, UNCHANGED
+from medoid.rows.annotating import CHANGED, REPRESENTATIVE, UNCHANGED
 from medoid.rows.placement import hash_ids
 from medoid.rows.schema import ID
 
 GONE = "gone"
 """Also the attachment by which a dedup finds the rows that have lost their representative."""
+COUNTS = "counts"
 MOST_GONE_BYTES = 256 << 20
 _JOINED_BYTES = 4 << 20
 _IS_KEPT = "kept"
@@ -43,7 +45,7 @@ def check_gone(size: int) -> None:
 
 def _ranges(job: Job) -> int:
     """Of hashes, in each of which the representatives that are named meet the rows that are kept."""
-    return numbering.ranges_for(sum(job.rows) // 4) if job.options and not job.schema.dim else 0
+    return numbering.ranges_for(sum(job.rows) // 4) if GONE in job.options else 0
 
 
 def _next_stage(job: Job, reports: Reports) -> Stage | None:
@@ -73,27 +75,38 @@ def _run_task(job: Job, stage: str, task: Task, inputs: Inputs) -> Output:
     if inputs.share is not None:
         return _on_share(job, inputs.share, inputs)
     if inputs.pulls("ids"):
-        ids = inputs.joined("ids").select([ID]).combine_chunks()
-        return Output(ids.append_column(GONE, ids[ID]) if job.options and job.schema.dim else ids)
-    met = inputs.joined("met")
-    is_kept = met[_IS_KEPT].to_numpy()
-    named = pa.table({ID: met[ID].filter(~is_kept).unique()})
-    return Output(named.filter(~eligible.has_id(named, met[ID].filter(is_kept))).rename_columns([GONE]))
+        found = inputs.joined("ids").select([ID]).combine_chunks()
+    else:
+        met = inputs.joined("met")
+        is_kept = met[_IS_KEPT].to_numpy()
+        named = pa.table(
+            {ID: met[ID].filter(~is_kept) if COUNTS in job.options else met[ID].filter(~is_kept).unique()}
+        )
+        found = named.filter(~eligible.has_id(named, met[ID].filter(is_kept))).rename_columns([GONE])
+    return (
+        Output(pa.table({}), msgspec.msgpack.encode(len(found))) if COUNTS in job.options else Output(found)
+    )
 
 
 def _on_share(job: Job, share: pa.Table, inputs: Inputs) -> Output:
     """A bucket with the entries that have lapsed, and one for each range."""
-    if job.schema.dim:
-        holds = eligible.counted(job, inputs) & ~columns.is_reranked(share)
-        marks = share[columns.HAS_ENTRY].is_valid().to_numpy() & ~holds
+    verdicts, asked = (_IS_KEPT, REPRESENTATIVE), eligible.counted(job, inputs)
+    if RULE not in job.options:
+        marks = lapsed = share[UNCHANGED].is_null().to_numpy()
     else:
-        marks = share[UNCHANGED].is_null().to_numpy()
+        verdicts, is_count = (standing.KEPT, standing.REPRESENTATIVE), COUNTS in job.options
+        passes, opened, lapsed = Standing.of(job, share, None if is_count else asked)
+        marks = asked & (opened | lapsed) if is_count else lapsed & share[CHANGED].is_null().to_numpy()
+        asked &= passes
     parts, ranges = [share[ID].filter(marks)], _ranges(job)
     buckets = [np.zeros(len(parts[0]), np.int64)]
     if ranges:
-        kept, named = share[_IS_KEPT].fill_null(False).to_numpy(), share[REPRESENTATIVE]
-        names = ~marks & ~kept & columns.naming_others(share[ID], named)
-        parts += [share[ID].filter(kept & ~marks), pa.chunked_array([named.filter(names).unique()])]
+        kept, named = share[verdicts[0]].fill_null(False).to_numpy(), share[verdicts[1]]
+        named = named.filter(asked & ~lapsed & ~marks & ~kept & standing.naming_others(share[ID], named))
+        parts += [
+            share[ID].filter(kept & ~lapsed),
+            named if COUNTS in job.options else pa.chunked_array([named.unique()]),
+        ]
         buckets += [1 + (hash_ids(each) % np.uint64(ranges)).astype(np.int64) for each in parts[1:]]
     ids = pa.chunked_array(
         [chunk.cast(share[ID].type) for each in parts for chunk in each.chunks], share[ID].type
@@ -104,8 +117,9 @@ def _on_share(job: Job, share: pa.Table, inputs: Inputs) -> Output:
 
 
 def _attributes(job: Job) -> set[str]:
-    verdicts = {_IS_KEPT, REPRESENTATIVE} if _ranges(job) else set()
-    return {*columns_read(job.request), *columns.in_schema(job), *verdicts}
+    return standing.attributes(job) | (
+        {_IS_KEPT, REPRESENTATIVE} if _ranges(job) and RULE not in job.options else set()
+    )
 
 
 KIND = Kind(_next_stage, _run_task, attributes=_attributes)

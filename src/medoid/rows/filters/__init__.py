@@ -1,7 +1,13 @@
 """Filters. A condition means what it means in DuckDB, with the time zone set to UTC, or is refused."""
 
 from medoid.rows.filters.conditions import check_filter, columns_in, filter_mask
-from medoid.rows.filters.rewriting import columns_beyond_flags, conditions_on, renamed
+from medoid.rows.filters.rewriting import (
+    columns_beyond_flags,
+    columns_wanted_null,
+    conditions_on,
+    renamed,
+    without_casts,
+)
 from medoid.rows.filters.syntax import all_of
 
 __all__ = [
@@ -9,7 +15,9 @@ __all__ = [
     "check_filter",
     "columns_beyond_flags",
     "columns_in",
+    "columns_wanted_null",
     "conditions_on",
     "filter_mask",
     "renamed",
+    "without_casts",
 ]

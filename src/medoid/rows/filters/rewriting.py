@@ -22,14 +22,29 @@ def renamed(where: str, names: Mapping[str, str]) -> str:
     return where
 
 
+def without_casts(where: str) -> str:
+    for node in sorted(parse(where).find_data("cast"), key=lambda node: -node.meta.start_pos):
+        (column,) = node.find_data("column")
+        where = where[: column.meta.end_pos] + where[node.meta.end_pos :]
+    return where
+
+
 def conditions_on(where: str, names: Mapping[str, str]) -> str | None:
     """What every row that passes must meet in the named columns alone, under their other names."""
     kept = (
-        where[term.meta.start_pos : term.meta.end_pos]
+        (where[term.meta.start_pos : term.meta.end_pos], term.data == "any")
         for term in _terms(parse(where))
         if all(column_name(each.children) in names for each in term.find_data("column"))
     )
-    return " and ".join(f"({renamed(each, names)})" for each in kept) or None
+    return (
+        " and ".join(("({})" if is_any else "{}").format(renamed(it, names)) for it, is_any in kept) or None
+    )
+
+
+def columns_wanted_null(where: str) -> set[str]:
+    """Those that it says must be null."""
+    tests = (term.children for term in _terms(parse(where)) if term.data == "is_null")
+    return {column_name(it.children) for it, negated in tests if it.data == "column" and not negated}
 
 
 def columns_beyond_flags(where: str) -> set[str]:

@@ -339,7 +339,9 @@ class Commits:
         if running.judged and (not old.judged or old.judged.bare != running.judged.earlier[-1]):
             raise stages.updated_meanwhile(old.name)
         if judged := running.judged or (running.creates and old.judged):
-            new = replace(after_update(new, judged.recipe, before + 1), judged=replace(judged, since=epoch))
+            new = replace(
+                after_update(new, judged.recipe, before + 1), judged=judged.committed(before, epoch)
+            )
         put = COLLECTIONS.put(new.name, new)
         if stored:
             return new, COLLECTIONS.unchanged(stored), [put] * (new != old)

@@ -237,8 +237,16 @@ class Imports:
             await self._etcd.txn([IMPORTS.absent(key), *still_running], ops)
 
     async def begin_update(self, annotation: Collection, record: Import, still_running: list[Compare]) -> str:
-        """The same for an annotation that exists, in which it takes a turn. Returns the import's ID."""
+        """The same for an annotation that exists, in the job's turn if it has one. Returns its ID."""
         mark = turn_mark()
+
+        async def in_own_turn(stored: Stored[Collection], held: Stored[Import]) -> str | None:
+            stages.refuse_lost(stored.record, held)
+            turn = {name: getattr(held.record, name) for name in ("number", "tag", "used", "after_purges")}
+            own = replace(record, stage=stages.stage_name(stored.record, id_in(held)), **turn)
+            when = [COLLECTIONS.unchanged(stored), IMPORTS.unchanged(held), *still_running]
+            ops = [IMPORTS.put(held.key, own), *await self._new_stage(stored.record, own)]
+            return id_in(held) if (await self._etcd.txn(when, ops)).succeeded else None
 
         async def attempt() -> str | None:
             if not (await self._etcd.txn(still_running, ())).succeeded:
@@ -247,7 +255,7 @@ class Imports:
             if stored is None or stored.record.uid != annotation.uid:
                 raise NotFound(f"collection {annotation.name!r} has been dropped")
             if begun := await self.of_job(annotation.uid, record):
-                return id_in(begun)
+                return id_in(begun) if begun.record.stage else await in_own_turn(stored, begun)
             now = stored.record.in_turn(stored.record.imports + 1)
             import_id = stages.import_id_of(now.uid, own := replace(record, number=now.turn))
             own = replace(own, stage=stages.stage_name(now, import_id))

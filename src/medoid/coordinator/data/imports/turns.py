@@ -164,8 +164,8 @@ class Turns:
         return [only_if(*discarding(held, None))] if held else []
 
     async def give_back(self, name: str, import_id: str) -> None:
-        """Unless its import has begun to write."""
+        """Unless its import has begun to write, or belongs to a job."""
         uid = await self._uid_of(name)
         held = uid and await IMPORTS.get(self._etcd, f"{uid}/{import_id}")
-        if held and held.record.is_staged and not held.record.stage:
+        if held and held.record.is_staged and not (held.record.stage or held.record.job):
             await self._etcd.txn(*discarding(held, None))

@@ -27,6 +27,7 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.lineage import Lineage
 from medoid.coordinator.data.replicas.files import Replicas
 from medoid.errors import Unavailable
+from medoid.rows.annotating import bare_columns
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID
 from medoid.storage.segment import STAGED
@@ -150,6 +151,14 @@ class Withdrawals:
             graft = await self._grafter.prepare(
                 annotation, 0, own, nothing, stamp, columns=columns, bulk=bulk
             )
+            # The rows of these entries may still be there, and then have no verdict.
+            by_value = head.record.schema.attributes.keys() & bare_columns(columns)
+            if by_value and any(each.ended for each in graft.patches):
+                stored = await COLLECTIONS.get(self._etcd, annotation.name)
+                if stored and stored.record.uid == annotation.uid and (judged := stored.record.judged):
+                    thinned = judged if judged.is_thinned else judged.thinned(graft.epoch)
+                    when.append(COLLECTIONS.unchanged(stored))
+                    ops.append(COLLECTIONS.put(stored.key, replace(stored.record, judged=thinned)))
 
             def change(now: Head, layout: Layout) -> tuple[Head, Layout] | None:
                 if now.epoch != epoch or not (new := graft.onto(Sealed(now, layout), nothing.layout)):
