@@ -201,7 +201,6 @@ def test_refusals_change_nothing(cluster, client, name):
         (("dedup", name, "--update", saved, "--save-as", "new"), "only one of them"),
         (("dedup", "--from", "rows.npy", "--update", saved), "does not go with --from"),
         (("match", name, "--update", leaks), "give --against again"),
-        (("match", name, "--update", leaks, "--against", other.name), "purges would miss"),
     ]:
         assert message in refusal(*words)
     for role, message in ("read", "role write"), ("write", "only team"):

@@ -14,6 +14,7 @@ import itertools
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from medoid.errors import TooLarge
 from medoid.jobs.kind import Kind
@@ -79,13 +80,12 @@ def _run_task(job: Job, stage: str, task: Task, inputs: Inputs) -> Output:
     else:
         met = inputs.joined("met")
         is_kept = met[_IS_KEPT].to_numpy()
-        named = pa.table(
-            {ID: met[ID].filter(~is_kept) if COUNTS in job.options else met[ID].filter(~is_kept).unique()}
-        )
-        found = named.filter(~eligible.has_id(named, met[ID].filter(is_kept))).rename_columns([GONE])
-    return (
-        Output(pa.table({}), msgspec.msgpack.encode(len(found))) if COUNTS in job.options else Output(found)
-    )
+        named, kept = (met[ID].filter(each) for each in (~is_kept, is_kept))
+        lost = named.filter(pc.invert(pc.is_in(named, kept.combine_chunks())))
+        found = pa.table({GONE: lost if COUNTS in job.options else lost.unique()})
+    if COUNTS in job.options:
+        return Output(pa.table({}), msgspec.msgpack.encode(len(found)))
+    return Output(found)
 
 
 def _on_share(job: Job, share: pa.Table, inputs: Inputs) -> Output:
