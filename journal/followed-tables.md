@@ -37,4 +37,4 @@ They come from the sample that the rule against repeated IDs takes. That sample 
 
 ## The random histories
 
-`tests/search/following.py` changes a real table, imports it by either reader, stops and delays imports, and writes and purges beside them. RESULTS
+`tests/search/following.py` changes a real table, imports it by either reader, stops and delays imports, and writes and purges beside them. RESULTS They found that `--replace` brought back the bars of a table which had long been replaced in its place, and that an overtaken import lifts no bar.

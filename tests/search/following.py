@@ -221,6 +221,9 @@ def _written(row, v, is_purge, followed):
 
 def _imported(row, row_id, run, last):
     before, is_barred = last.get(run.table), run.table in row.barred
+    if row.barred and not (before or is_barred):  # a table that takes another's place may take its bars
+        heirs = row._replace(barred=frozenset()), row._replace(barred=row.barred | {run.table})
+        return set().union(*(_imported(each, row_id, run, last) for each in heirs))
     written = row if is_barred else Row(run.rows.get(row_id), run.table, row.barred)
     if row_id in run.rows:
         whole = written

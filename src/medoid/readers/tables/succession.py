@@ -47,9 +47,9 @@ def import_of(
         same, doubted = doubted, []
     elsewhere = (each for each in alike if each.table.kind == own.table.kind and not each.is_beside(own))
     moved = [] if same or doubted else list(filter(table.may_be_copy_of, elsewhere))[-1:]
-    notes, replaces = [], may_replace and moved + here != same
+    notes, replaces = [], may_replace and here + moved != same
     if replaces:
-        same, doubted = moved + here, []
+        same, doubted = here + moved, []
     elif (moved and not as_given) or (doubted and not may_doubt):
         raise BadRequest(
             f"{own.table.location} may or may not be the table of which the collection has "

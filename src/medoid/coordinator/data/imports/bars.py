@@ -191,16 +191,15 @@ class Bars:
             why = "it is no longer known which of its rows have been purged"
             raise cannot_resume(collection.name, id_in(running), why)
 
-        # The tables first, since a bar goes once they have been cleared of it.
+        # The table first, since a bar goes once that has been cleared of it.
         under, planned = collection.uid + "/", running.record.plan and running.record.plan.table
-        keys = [under + key for key in (planned.new.key, *planned.joins)] if planned else []
-        tables = [each.record for each in await IMPORTED_TABLES.get_many(self._etcd, keys)] if keys else []
+        table = await IMPORTED_TABLES.get(self._etcd, under + planned.new.key) if planned else None
         found = await BARS.scan(self._etcd, under)
         binding = {
             each.key: each.record
             for each in found
             if each.record.binds(running.record.number)
-            or any(each.record.binds_table(it.key, it.cleared) for it in tables)
+            or (table and each.record.binds_table(table.record.key, table.record.cleared))
         }
         if aims := {key: bar.if_linked_to for key, bar in binding.items() if bar.if_linked_to}:
             now = await COLLECTIONS.get(self._etcd, collection.name)  # the caller's may predate the link
@@ -211,5 +210,5 @@ class Bars:
         return Barred(
             {key: (bar, await self._digests.get(key, partial(read, key))) for key, bar in binding.items()},
             BARS.none_under(under, written_after=max((each.revision for each in found), default=0)),
-            bool(tables),
+            bool(table),
         )
