@@ -54,6 +54,9 @@ since the box was too crowded to show a twentieth.
 `tests/search/loading.py` plays stopped, resumed, mended and replacing imports of real files, with held requests. On 0.7.0,
 five of its first six seeds fail: one for a late request, and four for an import that replaces without the option.
 
+One later seed failed on the fixed code, and there the model was wrong. A stopped `--replace` resumed without the option after a
+later import of the same file had been finished, so all its rows gave way. The model now judges only the files that still count.
+
 ## Left open
 
 - A coordinator that reaches no other still refuses writes. Failing its `/ping` was set aside: if two are cut from each other, and each leads a collection, a load balancer would lose both.

@@ -207,7 +207,11 @@ class _Loader:
         return _would_replace(run.files, self._changes[: self._changes.index(run)])
 
     def _refuse_replacing(self, run, may_replace):
-        assert may_replace or not self._replaces(run), "an import replaces other rows without --replace"
+        """A file that a later import has brought again, or replaced, has no effect."""
+        at = self._changes.index(run)
+        later = {stem for each in self._changes[at + 1 :] if each.counts for stem in each.files}
+        files = {stem: version for stem, version in run.files.items() if stem not in later}
+        assert may_replace or not _would_replace(files, self._changes[:at]), "it replaces without --replace"
 
     def _is_overtaken(self, run):
         later = self._changes[self._changes.index(run) :]

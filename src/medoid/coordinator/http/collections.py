@@ -42,7 +42,7 @@ from medoid.coordinator.data.writes.intake import is_handed_over
 from medoid.coordinator.data.writes.write_leader import UNSAID
 from medoid.coordinator.http.allowance import UNFOLDING, Pace
 from medoid.coordinator.http.bodies import UPLOAD_SECONDS
-from medoid.coordinator.http.meaning import collection_to_change, is_untimed
+from medoid.coordinator.http.meaning import collection_to_change, is_untimed, mean_as_it_was
 from medoid.coordinator.http.messages import MAX_JSON, read_json
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.purge.service import AS_PURGE, Along, Purges, new_purge_id, purge_begun
@@ -175,7 +175,9 @@ class _Handlers:
             if uid is None:
                 raise
             return
-        await self._data.collections.drop(owned(stored, call).record, call.concluding(None))
+        await mean_as_it_was(self._data, call, (collection := owned(stored, call).record).uid)
+        call.means(f"{SNAPSHOTS.prefix}{collection.uid}/")
+        await self._data.collections.drop(collection, call.concluding(None))
 
     async def link_nearest(self, call: Call) -> None:
         """Say whose IDs an annotation's column `nearest` holds, so that their purges reach its entries."""

@@ -5,11 +5,12 @@ import asyncio
 from medoid.api import headers
 from medoid.api.collections import Write
 from medoid.catalog.after_restore import AFTER_RESTORE
-from medoid.catalog.data import DROPPED, USED_NAMES, Collection, name_bucket
+from medoid.catalog.data import DROPPED, IMPORT_ENDS, USED_NAMES, Collection, name_bucket
 from medoid.catalog.etcd import Fenced
 from medoid.catalog.tables import Stored
 from medoid.catalog.used_names import was_used
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.writes.write_leader import LAST_WRITES
 from medoid.coordinator.http.routes import Call
 from medoid.errors import Stale
 
@@ -40,6 +41,15 @@ async def collection_to_change(data: Data, call: Call, name: str, uid: str | Non
             f"if it is still wanted, send it with the ticket that GET /v1/collections/{name} shows"
         )
     return stored
+
+
+async def mean_as_it_was(data: Data, call: Call, uid: str) -> None:
+    """For a change of all of a collection's rows, which is not made if one is newer than the request."""
+    if call.fence:
+        name = f"{call.request.method} {call.request.path}"
+        await data.intake.overtaking.refuse_if_written(uid, name, call.fence.as_of)
+        for table in LAST_WRITES, IMPORT_ENDS:
+            call.means(f"{table.prefix}{uid}/")
 
 
 def is_untimed(call: Call) -> bool:

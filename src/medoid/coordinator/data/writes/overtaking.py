@@ -18,12 +18,13 @@ import msgspec
 from medoid.api import headers
 from medoid.catalog import coordinators, etcd
 from medoid.catalog.data import HEADS
-from medoid.catalog.etcd import Compare, Entry, Op, conditions_of_this_task, traces_of_this_task
+from medoid.catalog.etcd import Compare, Entry, Fenced, Op, conditions_of_this_task, traces_of_this_task
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.writes.recent_writes import RecentWrites
 from medoid.coordinator.data.writes.write_leader import (
     LAST_WRITES,
+    UNSAID,
     WRITE_LEADERS,
     Commit,
     Mark,
@@ -41,7 +42,8 @@ from medoid.net.wire import Rpc
 _COMMIT_WITHIN = 5.0  # seconds, since a write leader that is cut off from etcd still answers pings
 _UNCALLED_FOR = 10.0  # seconds without a user, after which a write leader asks whether others reach it
 _ATTEMPTS = 10
-_NO_CHANGE = etcd.delete("never-written")  # a write, so its task's fence and permit apply
+_NO_KEY = "never-written"
+_NO_CHANGE = etcd.delete(_NO_KEY)  # a write, so its task's fence and permit apply
 
 
 class Case(msgspec.Struct, frozen=True):
@@ -121,6 +123,19 @@ class Overtaking:
                 f"was not carried out: if it is still wanted, send it with a new {headers.REQUEST}"
             )
         return not verdict.is_committed
+
+    async def outdate_requests(self, uid: str) -> None:
+        """Count as a write of every ID, so that no write which was sent before this call lands after it."""
+        mark = Mark(secrets.token_hex(8), b"", UNSAID, _NO_KEY)
+        while any((await self.commit(uid, [mark], (), ())).hindered):
+            await self.await_turn(uid, mark)
+
+    async def refuse_if_written(self, uid: str, name: str, seen: int) -> None:
+        """For a change of the whole collection. Writes then wait a moment for its sender to ask anew."""
+        if not (await self._etcd.txn([LAST_WRITES.not_written_after(uid + "/", seen)], ())).succeeded:
+            with contextlib.suppress(Stale, Unavailable):
+                await self.await_turn(uid, Mark(name, b"", seen, _NO_KEY))
+            raise Fenced("the collection has been written since the request was sent")
 
     async def decide(self, case: Case, _: object = None) -> Verdict | None:
         """None if that is not this process's term."""
