@@ -27,3 +27,27 @@ def test_whether_or_not_the_backup_has_the_purged_row(cluster, tmp_path, sealed)
         each for rows in restored.read_rows(restored.snapshot().name) for each in rows["$id"].to_pylist()
     ]
     assert sorted(found) == [1, 8]
+
+
+@pytest.mark.parametrize("restores", [1, 2])
+def test_nor_does_the_rerun_of_one_that_began_after_the_backup(cluster, tmp_path, restores):
+    points = Tracked(cluster)
+    back_up(cluster, file := tmp_path / "backup.json")
+    points.call("POST", "/imports", {"fingerprint": "stopped"})
+    cluster.client().collection(points.name).delete([7, 9], purge=True)
+    for _ in range(restores):
+        lose_catalog(cluster)
+        cluster.run("catalog", "restore", file)
+    restored = cluster.client().collection(points.name)
+
+    def ids_after(fingerprint, ids):
+        begun = points.call("POST", "/imports", {"fingerprint": fingerprint})["import_id"]
+        points.insert(ids, import_id=begun, part=0)
+        points.call("POST", f"/imports/{begun}/finish")
+        pieces = restored.read_rows(restored.snapshot().name)
+        return sorted(each for rows in pieces for each in rows["$id"].to_pylist())
+
+    assert not restored.imports()
+    assert ids_after("another", [9]) == [9]
+    assert ids_after("stopped", [1, 7, 8]) == [1, 8, 9]
+    assert ids_after("stopped", [1, 7, 8]) == [1, 7, 8, 9]

@@ -104,3 +104,19 @@ def test_a_restore_without_tokens_takes_back_those_of_a_failed_attempt(start_clu
         asyncio.run(attempt())
     assert "Teams need new tokens" in cluster.run("catalog", "restore", file).stdout
     assert not works(cluster, token)
+
+
+def test_a_revocation_while_the_location_was_away_outlasts_a_restore(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, coordinators=1)
+    tokens, location = [new_token(cluster) for _ in range(3)], cluster.home.recovery
+    back_up(cluster, file := tmp_path / "backup.json")
+    location.rename(aside := tmp_path / "aside")
+    for token in tokens[:2]:
+        with pytest.raises(medoid.Unavailable, match="it is revoked"):
+            revoke(cluster, token, patience=0)
+    cluster.kill("coordinator")
+    shutil.rmtree(location, ignore_errors=True)
+    aside.rename(location)
+    lose_catalog_without(cluster)
+    cluster.run("catalog", "restore", file, "--with-tokens")
+    assert [works(cluster, token) for token in tokens] == [False, False, True]

@@ -141,7 +141,8 @@ def test_a_folder_that_was_emptied_in_its_place_is_not_named(cluster, crowd, is_
     assert settled(crowd.purge(crowd.names[:40])) == ("done", [])
 
 
-def test_a_removed_node_stays_out_while_its_disk_is_not_mounted(world, cluster, monkeypatch):
+@pytest.mark.parametrize("after", ["its removal", "a restore"])
+def test_a_node_stays_out_while_its_disk_is_not_mounted(world, cluster, crowd, monkeypatch, tmp_path, after):
     folder, is_mount = os.path.realpath(cluster.data_dir("node-4")), os.path.ismount
     with world.everywhere():
         monkeypatch.setattr(
@@ -150,11 +151,15 @@ def test_a_removed_node_stays_out_while_its_disk_is_not_mounted(world, cluster, 
     open(f"{folder}/mounted", "w").close()
     cluster.restart("node-4")
     time.sleep(10)
+    back_up(cluster, tmp_path / "backup.json")
     cluster.wipe("node-4")
-    await_removal(cluster, "node-4")
-    cluster.start("node-4")
-    time.sleep(30)
-    assert "node-4" not in nodes(cluster)
+    if after == "a restore":
+        restore(cluster, crowd, tmp_path / "backup.json", away=None)
+    else:
+        await_removal(cluster, "node-4")
+        cluster.start("node-4")
+    time.sleep(45)
+    assert not nodes(cluster).get("node-4")
     assert "its disk is not mounted" in str(cluster.status())
 
 

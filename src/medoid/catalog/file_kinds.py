@@ -20,6 +20,7 @@ KINDS = (
     FileKind("manifest", holds_rows=False),
     FileKind("prints", holds_rows=False),
     FileKind("roll", holds_rows=False),
+    FileKind("rights", holds_rows=False),
     FileKind("mend", holds_rows=False),
 )
 

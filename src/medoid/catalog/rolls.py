@@ -12,6 +12,7 @@ import msgspec
 from medoid.api.operations import HeldBackup
 from medoid.catalog.data import File, Relative
 from medoid.catalog.purges import Moment, Purge
+from medoid.catalog.reruns import RerunBar
 from medoid.catalog.revocations import Rights
 from medoid.catalog.tables import InBackup, Table
 from medoid.catalog.unfinished_exports import UnfinishedExport
@@ -19,6 +20,8 @@ from medoid.protocol.nodes import NodeInfo
 
 ROLL_KIND = "roll"
 """Of its file on the nodes."""
+RIGHTS_KIND = "rights"
+"""Of one with only the rights, which the nodes take while the location is out of reach."""
 
 
 class Gap(msgspec.Struct, frozen=True):
@@ -51,6 +54,7 @@ class Roll(msgspec.Struct, frozen=True, kw_only=True):
     """Release 0.7.0 did not say."""
     links: dict[str, list[Relative]] = {}
     """Those that were declared, by the annotation's uid."""
+    rerun_bars: list[RerunBar] = []
     exports: list[UnfinishedExport] = []
     stand_ins: list[str] = []
     """The catalogs that this one has abandoned. Their files are its own, and some may be in use."""

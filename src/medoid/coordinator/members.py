@@ -256,7 +256,8 @@ class Members:
 
         def seems_so() -> bool:
             if (known := self.nodes.get(node.name)) and not known.url:  # a restore expects it
-                return known.disk == node.disk and node.release >= self.least_release
+                is_meant = known.disk == node.disk or node.lies_under_mount_of(known)  # which is then refused
+                return is_meant and node.release >= self.least_release
             return bool(known and not known.has_address_of(node))
 
         if seems_so():  # every node asks, so only a yes is worth a read
@@ -275,9 +276,9 @@ class Members:
 
     async def _refuse_twin(self, join: Join, known: NodeInfo) -> None:
         """A node may get a new disk or a new address. With both, or beside the old one, it is another."""
+        await self._refuse_unmounted(join, known)
         if not known.url:
             return
-        await self._refuse_unmounted(join, known)
         if_gone = _if_gone(known)
         if known.has_address_of(join):
             return
@@ -387,9 +388,10 @@ class Members:
                 etcd.put(CHANGED, b""),
             ]
             outcome = await self._etcd.txn([guard, NODES.absent(node.name)], writes, [NODES.read(node.name)])
-            if (
-                not outcome.succeeded
-                and (now := NODES.one(outcome.reads[0]))
-                and not now.record.succeeds(node)
-            ):
+            if outcome.succeeded or not (now := NODES.one(outcome.reads[0])):
+                continue
+            if now.record.lies_under_mount_of(node):  # the empty catalog could not know that
+                await self._etcd.txn([guard], writes)
+            elif not now.record.succeeds(node):
                 await self._etcd.txn([guard], [departing(node)])
+        await self.refresh()

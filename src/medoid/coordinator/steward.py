@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 
 from medoid.api.operations import Health
-from medoid.catalog import coordinators, etcd, foreign
+from medoid.catalog import coordinators, etcd, foreign, reruns
 from medoid.catalog.backups import RUN_AGAIN, is_being_restored
 from medoid.catalog.data import BLOBS, HEADS
 from medoid.catalog.links import DECLARED
@@ -309,6 +309,7 @@ class Steward:
         self._layouts.forget_all_but(uids)
         self._data.collections.forget_all_but(uids)
         if await self._is_on_duty():
+            await reruns.expire(self._context.etcd, await self._clock.now())
             await self._forget_links()
 
     async def _forget_links(self) -> None:

@@ -40,6 +40,7 @@ class NodeInfo(StatesRelease, frozen=True, kw_only=True, dict=True):
     """Tells its folder from an empty one that takes its place. Empty in a record from before release 0.3."""
     mount: str = ""
     """Where the file system of its folder is mounted."""
+    folder: str = ""
     place: str = ""
     """A digest of its host, that file system's ID and its folder's path. Release 0.7.0 did not say."""
     draining: bool = False
@@ -54,6 +55,12 @@ class NodeInfo(StatesRelease, frozen=True, kw_only=True, dict=True):
 
     def has_address_of(self, other: "NodeInfo") -> bool:
         return urlsplit(self.url).netloc == urlsplit(other.url).netloc
+
+    def lies_under_mount_of(self, known: "NodeInfo") -> bool:
+        """Whether its folder is where that disk was mounted, and nothing is now."""
+        was = PurePath(known.mount)
+        is_bare = PurePath(self.mount) in was.parents and PurePath(self.folder).is_relative_to(was)
+        return is_bare and self.disk != known.disk
 
     def succeeds(self, earlier: "NodeInfo") -> bool:
         """Whether its folder is the one that an earlier node of its name had, even if emptied since."""
@@ -75,14 +82,7 @@ class Join(NodeInfo, frozen=True, kw_only=True):
     """What it answers to WHO."""
     has_other_name: bool = False
     """So a refusal needs no operator."""
-    folder: str = ""
     has_memos: bool = False
-
-    def lies_under_mount_of(self, known: NodeInfo) -> bool:
-        """Whether its folder is where that disk was mounted, and nothing is now."""
-        was = PurePath(known.mount)
-        is_bare = PurePath(self.mount) in was.parents and PurePath(self.folder).is_relative_to(was)
-        return is_bare and self.disk != known.disk
 
 
 JOIN: Rpc[Join, int | None] = Rpc("join", Join, int | None, is_rare=True)  # type: ignore[arg-type]

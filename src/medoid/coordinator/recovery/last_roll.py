@@ -18,7 +18,7 @@ from medoid.catalog.foreign import writer
 from medoid.catalog.holds import latest
 from medoid.catalog.purges import RECORD_KEY, ids_name
 from medoid.catalog.revocations import Rights
-from medoid.catalog.rolls import ROLL_KIND, Roll
+from medoid.catalog.rolls import RIGHTS_KIND, ROLL_KIND, Roll
 from medoid.coordinator.data.fencing.location import folder_of
 from medoid.coordinator.data.fencing.roll import latest_roll
 from medoid.coordinator.data.fencing.whereabouts import Whereabouts, read_named, whereabouts
@@ -48,6 +48,7 @@ class LastRoll:
         self._name = ""
         self._seen: list[Roll] = []
         """The lost catalog's, oldest first."""
+        self._of_rights: list[Roll] = []
         self._has_stray_list = False
         self._damage = ""
         self.roll = Roll(
@@ -83,16 +84,19 @@ class LastRoll:
             self.roll.erased_by.update(latest(*(each.erased_by for each in seen)))
             self._has_stray_list = not backup.nodes and await self._has_list_of_release_2()
         self._seen = seen
+        of_rights = (records.decode(content, Roll) for content in await self.read_all(RIGHTS_KIND))
+        self._of_rights = [each for each in of_rights if each.catalog == catalog]
         self.stand_ins.update(self.roll.stand_ins, *(each.stand_ins for each in seen))
 
     @property
     def latest_clock(self) -> float:
-        return max(each.at[0] for each in (self.roll, *self._seen))
+        return max(each.at[0] for each in (self.roll, *self._seen, *self._of_rights))
 
     @property
     def rights(self) -> Rights | None:
-        """The latest since the backup. Beside an old copy of the location, those are on the nodes."""
-        rolls = (each for each in (self.roll, *self._seen) if each.rights and each.at >= self._backup.begun)
+        """The latest since the backup. They are on the nodes if the location is old, or was away."""
+        found = self.roll, *self._seen, *self._of_rights
+        rolls = (each for each in found if each.rights and each.at >= self._backup.begun)
         return max(rolls, key=lambda each: each.at, default=self.roll).rights
 
     async def check_unchanged(self) -> None:

@@ -17,7 +17,7 @@ from medoid.catalog import backups, foreign, records
 from medoid.catalog.after_restore import open_window
 from medoid.catalog.backups import LEAP, RESTORE, Backup, Done, Progress, Saved
 from medoid.catalog.clock import Time, lease_until, setting
-from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, name_bucket
+from medoid.catalog.data import BATCHES, BLOBS, COLLECTIONS, HEADS, name_bucket
 from medoid.catalog.etcd import Compare, Etcd, Outdated
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, UNKNOWN, Hold, Holds, encode_hold, latest
@@ -26,6 +26,7 @@ from medoid.catalog.layout import Manifest, digest_of, manifest_name
 from medoid.catalog.links import DECLARED, with_links
 from medoid.catalog.mends import Mend, mend_kind, mend_name
 from medoid.catalog.purges import ERASED_BY, EVERY_EPOCH, PURGED_LISTS, PURGES, Moment, Purge, Scope, ids_name
+from medoid.catalog.reruns import KEPT_FOR, RERUN_BARS, RERUN_FILES
 from medoid.catalog.revocations import narrow_locations, restore_tokens
 from medoid.catalog.rolls import ASK_AGAIN, GAPS, ROLL_KIND, Gap, Roll
 from medoid.catalog.transfers import LOCATIONS
@@ -168,6 +169,7 @@ class _Restore:
         await backups.write_receipts(self._etcd, backup, guard, lease)
         await open_window(self._etcd, backup.used_names is None, guard, lease)
         await self._hold(whole, guard, is_last and not left.lost_holds, now)
+        await self._keep_rerun_bars(whole, guard, now)
         await self._resume_purges(whole, guard, now)
         await self._etcd.in_batches(starmap(ERASED_BY.put, roll.erased_by.items()), [guard])
         await self._etcd.in_batches(
@@ -384,6 +386,20 @@ class _Restore:
             disks, others = list(map(disk_of, self._places.answered)), dict.fromkeys(left.lost_holds, now)
             label = replace(backup.label, disks=disks, others=latest(label.others, others))
         return Hold(label, files)
+
+    async def _keep_rerun_bars(self, whole: list[_Whole], guard: Compare, now: int) -> None:
+        """The backup's own imports have their bars from its mends."""
+        known = {each.mend.uid: {it.fingerprint for it in each.saved.imports.values()} for each in whole}
+        for each in self._last.roll.rerun_bars:
+            if (
+                each.uid in known
+                and each.fingerprint not in known[each.uid]
+                and each.file.name in self._places
+            ):
+                file = BLOBS.put(RERUN_FILES + each.key, self._places.moved(each.file))
+                await self._etcd.txn(
+                    [guard], [RERUN_BARS.put(each.key, replace(each, until=now + KEPT_FOR)), file]
+                )
 
     async def _resume_purges(self, whole: list[_Whole], guard: Compare, now: int) -> None:
         """In their order. One whose delete the backup lacks is asked for again, and takes every version."""

@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from medoid.api.operations import some_of
-from medoid.catalog import etcd, records
+from medoid.catalog import etcd, records, reruns
 from medoid.catalog.backups import RESTORE
 from medoid.catalog.clock import TIME, Clock, floor_allows
 from medoid.catalog.data import BLOBS, COLLECTIONS, File
@@ -29,6 +29,7 @@ from medoid.catalog.rolls import (
     GAPS,
     MISSED,
     PUBLISHED,
+    RIGHTS_KIND,
     ROLL_KIND,
     Electorate,
     Published,
@@ -56,6 +57,7 @@ COPIES = "files"
 """Another, with a copy of each hold, mend and list of IDs that the latest roll names."""
 _ROLL_NAME = re.compile(r"\d{16}-\d{16}")
 _ON_NODES = "roll/"  # one blob. A cluster that had no location went on with the roll's digest
+_RIGHTS_ON_NODES = "rights/"  # blobs, followed by the revision
 _MOVED = _ON_NODES + "moved/{:016}"  # the revision of a roll in the location; this sorts after any digest
 
 
@@ -200,9 +202,20 @@ class Rolls:
             try:
                 await self.publish()
             except Unavailable as error:
+                with contextlib.suppress(Unavailable):
+                    await asyncio.create_task(self._put_rights_on_nodes(draft.roll))
                 raise Unavailable(
                     f"it is revoked, but a restore would bring it back until that is recorded: {error}"
                 ) from None
+
+    async def _put_rights_on_nodes(self, draft: Roll) -> None:
+        """A restore takes the latest rights that it finds, there or in the location."""
+        roll = Roll(catalog=draft.catalog, at=draft.at, rights=await Rights.at(self._etcd, draft.at[1]))
+        key = f"{_RIGHTS_ON_NODES}{draft.at[1]:016}"
+        async with self._clock.stamp() as stamp:
+            file = await self._replicas.write(RIGHTS_KIND, records.encode(roll), stamp)
+            earlier = etcd.delete_between(BLOBS.prefix + _RIGHTS_ON_NODES, BLOBS.prefix + key)
+            await self._etcd.txn([floor_allows(stamp)], [earlier, BLOBS.put(key, file)])
 
     async def bring_back(self, blob: Stored[File]) -> bool:
         """Write a hold or a mend to the nodes again, from its copy. False if the location has none."""
@@ -250,7 +263,15 @@ class Rolls:
             if is_needless or (published and have_heard and not draft.is_lost):
                 await self._etcd.txn([same], notes)
             else:
-                short = replace(roll, moved_to=str(location), nodes=[], purged_lists=[], exports=[], links={})
+                short = replace(
+                    roll,
+                    moved_to=str(location),
+                    nodes=[],
+                    purged_lists=[],
+                    exports=[],
+                    links={},
+                    rerun_bars=[],
+                )
                 if not await self._put_on_nodes(draft, short, [same], notes):
                     return False
         for unneeded in copies - {file.name for file in draft.files.values()}:
@@ -328,6 +349,7 @@ class Rolls:
             watching=[each.record for each in purges if each.record.ids_file],
             erased_by=await scan(ERASED_BY),
             exports=list((await scan(UNFINISHED_EXPORTS)).values()),
+            rerun_bars=await reruns.for_roll(self._etcd, found.revision),
             stand_ins=list(await scan(ABANDONED)),
             gaps=[each for entry in gaps for each in GAPS.decode(entry).record],
             ask_again=sorted(await scan(ASK_AGAIN) | await scan(MISSED)),

@@ -13,6 +13,7 @@ import pyarrow as pa
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
+from medoid.catalog import reruns
 from medoid.catalog.data import BLOBS, COLLECTIONS, IMPORTED_TABLES, IMPORTS, Collection, Import, forgetting
 from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.layout import digest_of
@@ -194,6 +195,7 @@ class Bars:
         # The table first, since a bar goes once that has been cleared of it.
         under, planned = collection.uid + "/", running.record.plan and running.record.plan.table
         table = await IMPORTED_TABLES.get(self._etcd, under + planned.new.key) if planned else None
+        await reruns.adopt(self._etcd, running)
         found = await BARS.scan(self._etcd, under)
         binding = {
             each.key: each.record
