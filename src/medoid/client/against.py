@@ -16,7 +16,6 @@ from medoid.readers import Source
 from medoid.rows.batches import from_arrays, from_table
 from medoid.rows.columns import NoIdColumn
 from medoid.rows.ipc import encode_parts
-from medoid.rows.placement import last_of_each_id
 from medoid.rows.schema import Schema
 from medoid.rows.vector_columns import NoVectors, OtherVectors
 from medoid.storage.container import pack_in_blocks
@@ -58,26 +57,33 @@ def open_like_rows(path: PathLike, of_rows: Mapping[str, Any]) -> Source:
         return source
 
 
+def _like_rows(table: Any, of_rows: Mapping[str, Any]) -> pa.Table:
+    """As `open_like_rows`."""
+    try:
+        return from_table(table, of_rows.get("id_column"), of_rows.get("vector_column"), for_collection=False)
+    except (NoIdColumn, NoVectors, OtherVectors) as error:
+        if of_rows.get(name := "id_column" if isinstance(error, NoIdColumn) else "vector_column") is None:
+            raise
+        return _like_rows(table, {**of_rows, name: None})
+
+
 def rows_to_match(
     rows: Any, schema: Schema, of_rows: Mapping[str, Any] | None = None, role: str = "against"
 ) -> pa.Table:
-    """From files, which may be open already, an array or a table."""
+    """From files, which may be open already, an array or a table. A row counts even if its ID repeats."""
     if isinstance(rows, str | os.PathLike):
         rows = open_like_rows(rows, of_rows or {})
     if isinstance(rows, Source):
         against.check_size(rows.expected_rows * against.row_bytes(rows.schema), role)
-        read, skipped = rows.read_all()
+        batch, skipped = rows.read_all()
         for row in skipped:
             _log.warning(f"skipped {row}")
-        batch = last_of_each_id(read) if len(read) else read
-        if replaced := len(read) - len(batch):
-            _log.warning(
-                f"replaced {replaced:,} rows {against.purpose(role)}, since a later row has the same ID"
-            )
-    else:
-        batch = (
-            from_table(in_memory(rows), for_collection=False) if is_table(rows) else from_arrays(None, rows)
+    elif is_table(rows):
+        batch = _like_rows(
+            rows.read_all() if isinstance(rows, pa.RecordBatchReader) else in_memory(rows), of_rows or {}
         )
+    else:
+        batch = from_arrays(None, rows)
     checked = against.checked(batch, schema, role)
     against.check_size(checked.nbytes, role)
     return checked

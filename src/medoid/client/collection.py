@@ -1,6 +1,7 @@
 """A collection on a cluster."""
 
 import contextlib
+import functools
 import json
 import logging
 import math
@@ -36,6 +37,7 @@ from medoid.api.collections import (
     Written,
 )
 from medoid.api.headers import COLLECTION, ID_COLUMNS, LEFT_OUT_COLUMNS, MAX_NOTED_COLUMNS, SENT
+from medoid.api.importing import other_columns
 from medoid.api.jobs import ARROW, JobInfo, Submit
 from medoid.api.losses import AcceptedLoss
 from medoid.api.purges import PurgeInfo
@@ -150,7 +152,10 @@ class Collection:
         elif is_table(ids):
             check_names(attributes, ("id_column", "vector_column"))
             stored = self.schema.attributes
-            batch = from_table(in_memory(ids), **attributes, has_vectors=bool(self.schema.dim), stored=stored)
+            has_vectors, others = bool(self.schema.dim), () if "id_column" in attributes else self._not_ids
+            batch = from_table(
+                in_memory(ids), **attributes, has_vectors=has_vectors, stored=stored, not_ids=others
+            )
             batch = scalars_only(batch, stored)
         elif not self.schema.dim:
             batch = entries_from_arrays(ids, attributes)
@@ -177,6 +182,15 @@ class Collection:
             rows = check_rows(batch, self.schema)
         self._insert_pieces(last_of_each_id(rows))  # pieces land in any order
         return len(rows)
+
+    @functools.cached_property
+    def _not_ids(self) -> set[str]:
+        """The other columns of its rows, or of those that it annotates."""
+        rows = self.info
+        if parent := rows.annotates:
+            with contextlib.suppress(NotFound):
+                rows = self._transport.call("GET", path_of("collections", parent), CollectionInfo)
+        return other_columns(rows)
 
     def _insert_pieces(self, rows: pa.Table) -> None:
         pieces, known = in_pieces(rows), self.schema.attributes
@@ -237,7 +251,7 @@ class Collection:
             return self._delete(as_ids(ids, self.schema, self._read_ids).unique(), asked, progress)
         lists = self._read_ids(os.fspath(ids), is_strict=True)
         self._refuse_stray_spaces(shown(ids), distinct := lists.unique())
-        if lists.num_chunks and not (len(lists) or allow_unmatched):
+        if (lists.num_chunks or purge) and not (len(lists) or allow_unmatched):
             raise BadRequest(f"{shown(ids)} holds no ID to delete. {_IF_MEANT}")
         if purge and not (dry_run or allow_unmatched):
             try:

@@ -111,7 +111,7 @@ class Points:
         self.skipped: list[BadRow] = []
         self.files: list[File] = []
         self._ignored_columns: Sequence[str] = ()
-        self._file_options: Mapping[str, Any] = {}
+        self._file_options: Mapping[str, Any] = {"id_column": id_column, "vector_column": vector_column}
         self._last: tuple[object, Result] | None = None
         """The latest result, and all that its picks depend on."""
         schema = infer_schema(batch)

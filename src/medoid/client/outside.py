@@ -31,7 +31,7 @@ def read_set(role: str, source: Any, schema: Schema, of_rows: Mapping[str, Any] 
             check_count(role, source.expected_rows, source.schema.dim)
         elif getattr(source, "ndim", None) == 2:
             check_count(role, len(source), schema.dim)
-        rows = rows_to_match(source, schema, role=role)
+        rows = rows_to_match(source, schema, of_rows, role)
     except BadRequest as error:
         if spelled_option(role) in str(error):
             raise

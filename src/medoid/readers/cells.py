@@ -69,9 +69,9 @@ def long_integers(cells: pa.Array) -> pa.Array:
     return cells.filter(pc.match_substring_regex(cells, r"^\s*[+-]?[0-9]{16,}\s*$"))
 
 
-def versions(cells: pa.Array, known: Set[str] = frozenset()) -> set[str] | None:
+def versions(cells: pa.Array, known: Set[str] = frozenset(), decimal_comma: bool = False) -> set[str] | None:
     """These cells' texts and the `known` ones, if they are few, and all may be versions such as 1.10."""
-    texts = _values(cells.unique(), False).drop_null()
+    texts = _values(cells.unique(), decimal_comma).drop_null()
     are_versions = max(len(texts), len(known)) <= _MOST_VERSIONS and _matches(texts, _VERSION) is not False
     return {*known, *texts.to_pylist()} if are_versions else None
 
@@ -82,9 +82,9 @@ def same_number(texts: Set[str]) -> list[str]:
     return next((pair for pair in pairs if pair[1] in texts), [])
 
 
-def padded_number(cells: pa.Array) -> str | None:
+def padded_number(cells: pa.Array, decimal_comma: bool = False) -> str | None:
     """One such as 1.10 among others with fewer decimals, which no writer of floats would mix."""
-    texts = _values(cells, False)
+    texts = _values(cells, decimal_comma)
     texts = texts.filter(pc.match_substring_regex(texts, r"^[0-9]+\.[0-9]+$"))
     decimals = pc.subtract(pc.binary_length(texts), pc.find_substring(texts, "."))
     padded = texts.filter(pc.and_(pc.ends_with(texts, "0"), pc.greater(decimals, pc.min(decimals))))

@@ -10,13 +10,14 @@ import pyarrow as pa
 from medoid.errors import BadRequest, Conflict
 from medoid.readers import cells
 from medoid.readers.files import reading
-from medoid.readers.formats import format_of
 from medoid.readers.reader import Reader, widest
 from medoid.readers.shard import Shard
 from medoid.rows.attributes import convertible
 from medoid.rows.columns import find_id_column, listed
 from medoid.rows.schema import AttributeType, IdType, Schema
 from medoid.rows.vectors import check_dim
+
+_UNNAMED = "__index_level_0__", "Unnamed: 0"
 
 
 def common_id_column(shards: Sequence[Shard], named: str | None) -> str | None:
@@ -33,11 +34,12 @@ def common_id_column(shards: Sequence[Shard], named: str | None) -> str | None:
 
 
 def index_of_ids(shards: Sequence[Shard]) -> str | None:
-    """pandas' unnamed index, as in Python: texts are IDs, and numbers must be the rows' own."""
+    """pandas' index, as in Python: unnamed texts are IDs, and all else must be the rows' own numbers."""
     start = 0
     for shard in shards:
-        for name in filter(shard.columns.get, ("__index_level_0__", "Unnamed: 0")):
-            if all(
+        named = [name for reader in shard.readers for name in reader.index if name in reader.kinds]
+        for name in filter(shard.columns.get, dict.fromkeys([*_UNNAMED, *named])):
+            if name in _UNNAMED and all(
                 name in each.columns and each.columns[name].kinds.get(name) == "string" for each in shards
             ):
                 return name
@@ -155,8 +157,7 @@ def _common_kind(
     for sent, some in senders.items():
         for reader in some:
             is_readable = name in reader.kinds or name in reader.untyped
-            is_respelled = is_declared and (sent, kind) == ("float64", "string")
-            if is_respelled and name not in reader.file.partition and format_of(reader.file) == "JSON":
+            if is_declared and kind == "string" and name in reader.respelled:
                 raise BadRequest(
                     f"{reader.file.name} has numbers in {name!r}, and in JSON 1.50 is 1.5, so --types cannot "
                     "tell how they were spelled; put them in quotes"

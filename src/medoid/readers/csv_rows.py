@@ -195,13 +195,13 @@ class CsvReader(Reader):
         if self.kinds.get(name) in ("int64", "float64") and len(cells.long_integers(column)):
             self.long_integers.add(name)
         is_open = self.kinds.get(name) == "float64" and as_floats(name) not in self.notes
-        if is_open and (padded := cells.padded_number(column)):
+        if is_open and (padded := cells.padded_number(column, self._decimal_comma)):
             self.notes[as_floats(name)] = (
                 f"column {name!r} is read as numbers, so {padded!r} is {float(padded)}; "
                 f"if it holds versions, add --types {name}=string"
             )
         known = self.versions.pop(name, None)
-        if known is not None and (texts := cells.versions(column, known)) is not None:
+        if known is not None and (texts := cells.versions(column, known, self._decimal_comma)) is not None:
             self.versions[name] = texts
         if len(present := column.filter(pc.not_equal(column, ""))):
             self._spellings[name] = {how for how in self._spellings[name] if SPELLINGS[how](present)}

@@ -52,7 +52,7 @@ class _List(NamedTuple):
 
     ids: pa.Array
     is_whole: bool = False
-    """Its format or its writer shows that it was written to its end."""
+    """It may be a job's answer that was written to its end, and so means it if it has no ID."""
     kept: Sequence[tuple[str, str]] = ()
     """Each value in a column of verdicts, after that column's name."""
     column: str = ID
@@ -266,8 +266,8 @@ def _from_file(
         refuse_cut_streams([reader], "save it again if it is whole")
         if NO_END in reader.notes:
             log.warning(f"{file.name}: {reader.notes[NO_END]}")
-        is_filtered = reader.stamp and not reader.stamp.partitions  # a misspelt value passes no row
-        is_whole = not is_filtered and (not reader.is_text or is_result(reader.names))
+        # A misspelt value passes no row of an export, and a table has none before its first commit.
+        is_whole = bool(reader.stamp.partitions) if reader.stamp else is_result(reader.names)
         if reader.is_one_object and reader.names[1:] and file.suffix not in (".jsonl", ".ndjson"):
             raise BadRequest(f"it is one object, so its ID may be that of a list in {listed(reader.names)}")
         names = [name for name in reader.names if not is_frame_index(name)]

@@ -81,6 +81,7 @@ class JsonReader(Reader):
         self.all_null = {name for name, seen in self._types.items() if not seen}
         for name in self.names:
             seen = self._types.get(name, {dict})
+            self.respelled |= {name} if float in seen else set()
             if _Infinity in seen:
                 seen = seen - {_Infinity} | {float if seen == {_Infinity, float} else str}
             if seen & _KINDS.keys():

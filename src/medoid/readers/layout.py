@@ -39,6 +39,7 @@ from medoid.readers.typed_tables import OF_ICEBERG, refuse_cut_streams
 from medoid.rows.columns import ID_NAMES, listed
 from medoid.rows.vector_columns import FEW, VECTOR_WORD, NoVectors
 
+_LISTS_OF_IDS = [f"{name}.{kind}" for name in ("ids", "filenames") for kind in ("txt", "npy", "csv", "json")]
 _LAION_FOLDERS = ("img_emb", "text_emb")
 _NO_FILE = f"holds no file of rows whose name ends in one of {', '.join(FORMATS)}"
 _GO_ON = "add --as-given to read the files as they are"
@@ -101,6 +102,7 @@ class Layout:
         taken = [each.file for each in readers]
         if readers and readers[0].is_array and not tables:
             tables = self._tables_for(readers, holders, files) or _siblings(taken, pool)
+            tables = tables or ([] if self._folders or readers[1:] else self._list_beside(readers[0], pool))
         used = {*taken, *tables} if taken else set()
         for each in found:
             if used.isdisjoint(each.files) and (each.is_folder or not taken):
@@ -256,6 +258,17 @@ class Layout:
             guessed, self._as_metadata([file for file in lists if guessed and file not in chosen][:1])
         )
         return chosen or lists or tables
+
+    def _list_beside(self, array: Reader, pool: Executor) -> list[File]:
+        """The IDs of an array that was named. A list of another length is of some other array."""
+        if (file := array.file).place != file.path or listing.is_web(file.filesystem):
+            return []
+        paths = [posixpath.join(file.folder, name) for name in _LISTS_OF_IDS]
+        found = [it for each in chain(*pool.map(_sibling, paths, [file] * len(paths))) for it in each.files]
+        lists = zip(found, self._as_metadata(found), strict=True)
+        return [
+            it for it, read in lists if isinstance(read, Reader) and read.rows == array.rows and it != file
+        ][:1]
 
     def _leave_out(self, files: list[File], readers: list[Reader], hidden: list[str]) -> None:
         unread = {file: why for file in files if not isinstance(why := self._opened.get(file), Reader)}

@@ -72,7 +72,7 @@ class PartitionReader(Reader):
         return pa.array([value if kind == "string" else re.sub(r"^0+(?=[0-9]+$)", "", value)])
 
     def _value(self, name: str, kind: AttributeType) -> pa.Array:
-        if name in self._known and kind == "string" and self.file.partition[name] != _NULL_FOLDER:
+        if kind == "string" and self.file.partition[name] != _NULL_FOLDER:
             return pa.array([self._values[name]], pa.large_string())  # even "" or "NA"
         value = cells.convert(name, self._cell(name, kind), kind)
         return value.cast(pa.float32(), safe=False) if self.origins.get(name) == "float32" else value

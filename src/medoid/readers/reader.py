@@ -55,6 +55,8 @@ class Reader(ABC):
         self.vector_type: VectorType = "float32"
         self.notes: dict[str, str] = {}  # what the user should know, by the column or topic that it is about
         self.class_labels: set[str] = set()  # of numbers that have names, and can be read as either
+        self.index: list[str] = []  # the columns of pandas' index
+        self.respelled: set[str] = set()  # of floats whose spelling is lost
         self.versions: dict[str, set[str]] = {}  # the texts of a column of floats that may be such as 1.10
 
     def names_vectors(self) -> bool:

@@ -20,7 +20,7 @@ from medoid.readers.joined_files import refuse_joined_arrow, refuse_joined_parqu
 from medoid.readers.reader import Columns, Reader
 from medoid.rows.attributes import Column, attribute_type, decoded, is_text
 from medoid.rows.class_labels import class_names, named_classes
-from medoid.rows.columns import check_distinct, flattened, has_lost_its_rows, named_ranges
+from medoid.rows.columns import check_distinct, flattened, has_lost_its_rows, index_names, named_ranges
 from medoid.rows.flat_tensors import shape_columns
 from medoid.rows.ids import as_id_column
 from medoid.rows.origins import origins_in
@@ -51,6 +51,7 @@ class TypedReader(Reader):
         empty = pa.Table.from_batches([], self._schema)
         self.stamp, self.origins = stamp_in(self._schema), origins_in(empty)
         self.exported = attributes_in(self._schema)
+        self.index = index_names(self._schema)
         self._ranges = named_ranges(self._schema, self.rows)
         empty = self._whole(empty, 0)
         check_distinct(empty.column_names)

@@ -5,7 +5,7 @@ A batch keeps the user's types and is not checked yet; `checks` does that.
 
 import datetime
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -20,8 +20,10 @@ from medoid.rows.columns import (
     find_id_column,
     flattened,
     is_frame_index,
+    is_result,
     listed,
     named_ranges,
+    refuse_guess,
 )
 from medoid.rows.foreign import is_dataset, native
 from medoid.rows.ids import as_id_column, id_array
@@ -43,10 +45,12 @@ def from_table(
     for_collection: bool = True,
     has_vectors: bool = True,
     stored: Mapping[str, AttributeType] | None = None,
+    not_ids: Collection[str] | None = None,
 ) -> pa.Table:
     """An Arrow table, a data frame or set, or a dict of columns. A column not named is found if it is clear.
 
     Rows that go into no collection may be numbered. `stored` are the attributes that a collection has.
+    The columns `not_ids`, by default those, give the IDs only if they are named.
     """
     if isinstance(table, Mapping) and is_dataset(table):
         raise BadRequest(f"the data set has the splits {listed(list(table))}; give one of them")
@@ -78,7 +82,9 @@ def from_table(
                 "the dict may lead from IDs to vectors, or from numbered columns to values; "
                 "pass list(rows.values()) with ids=list(rows), or a data frame"
             )
-    id_column = find_id_column(table.column_names, id_column)
+    is_named, id_column = id_column is not None, find_id_column(table.column_names, id_column)
+    if not (is_named or is_result(table.column_names)):
+        refuse_guess(id_column, (stored or ()) if not_ids is None else not_ids)
     if id_column is None and not for_collection:
         id_column, table = ID, table.append_column(ID, [id_array(_row_labels(given, len(table)))])
     if id_column is None:

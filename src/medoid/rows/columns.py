@@ -3,7 +3,7 @@
 import json
 import re
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 import pyarrow as pa
 
@@ -41,6 +41,15 @@ def find_id_column(names: Sequence[str], named: str | None) -> str | None:
         if choices:
             return choices[0]
     return None
+
+
+def refuse_guess(column: str | None, others: Container[str]) -> None:
+    """Of the column of IDs, if the collection has met it before among its `others`."""
+    if column is not None and column in others:
+        raise BadRequest(
+            f"{column!r} has not been the rows' ID so far, but another column of theirs; name the ID column "
+            "(--id-column, or id_column in Python)"
+        )
 
 
 def is_result(names: Sequence[str]) -> bool:
@@ -99,6 +108,15 @@ def has_lost_its_rows(schema: pa.Schema) -> bool:
         return not schema.names and bool(range(index["start"], index["stop"], index["step"]))
     except (KeyError, TypeError, ValueError, RecursionError):
         return False
+
+
+def index_names(schema: pa.Schema) -> list[str]:
+    """The columns in which pandas has saved a frame's index."""
+    try:
+        saved = json.loads((schema.metadata or {})[b"pandas"])["index_columns"]
+        return [str(each["name"] if isinstance(each, dict) else each) for each in saved]
+    except (KeyError, TypeError, ValueError, RecursionError):
+        return []
 
 
 def named_ranges(schema: pa.Schema, rows: int) -> dict[str, range]:

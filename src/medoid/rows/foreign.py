@@ -18,6 +18,8 @@ def is_dataset(value: Any) -> bool:
 
 def is_stored_table(value: Any) -> bool:
     """Such as Lance's and Arrow's data sets, which read their own files."""
+    if hasattr(type(value), "to_arrow_table"):  # DuckDB's relation, whose `to_table` writes to its database
+        return False
     return hasattr(type(value), "to_table") or hasattr(type(value), "to_arrow_batch_reader")
 
 

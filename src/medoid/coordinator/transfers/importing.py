@@ -188,6 +188,8 @@ class _Import:
 
     async def _begin(self, files: Input) -> _Plan:
         collection = await self._collection(files)
+        if not files.stamp:
+            importing.check_id_column(self._options, files.id_columns, collection)
         memory = min(node.memory or 1 << 40 for node in self._data.context.members.nodes.values())
         begin = BeginImport(
             fingerprint=importing.in_parts(files.fingerprint, part_bytes_for(files, memory)),

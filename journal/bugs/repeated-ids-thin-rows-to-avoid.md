@@ -1,0 +1,8 @@
+# Rows of a set were dropped if their IDs repeated
+
+- **Found by** a tester of outside sets (a model).
+- **Showed** as 10 of 20 picks that were exact copies of rows in the file to avoid.
+- **Cause.** A set's files kept the last row of each ID, as an import does. A table in memory kept all.
+- **Fix.** That step is gone, for sets to match too.
+- **Test.** `test_rows_of_a_set_count_although_their_ids_repeat` in `tests/client/test_which_ids.py`.
+- **Cost.** A corrected row of a set now counts beside its old version.
