@@ -70,9 +70,9 @@ def test_the_options_name_the_columns_to_match_against(match):
 
 def test_a_replaced_row_is_not_matched(match):
     parquet("test/part-0.parquet", id=NAMES[:6], emb=ROWS[:6])
-    parquet("test/part-1.parquet", id=NAMES[:1], emb=ROWS[6:7])
+    parquet("test/part-1.parquet", id=NAMES[5:6], emb=ROWS[6:7])
     found = cli(*match, "--against", "./test", "--above", 0.999).out
-    assert sorted(map(int, found.split())) == IDS[1:7]
+    assert sorted(map(int, found.split())) == [*IDS[:5], IDS[6]]
 
 
 def test_a_match_that_finds_no_leak_stops_no_pipeline(rows):

@@ -59,7 +59,6 @@ def test_rows_of_a_set_count_although_their_ids_repeat(tmp_path):
     pq.write_table(pa.table({"id": ids, "emb": vectors}), file := tmp_path / "sets.parquet")
     points = medoid.Points(VECTORS[:100])
     assert sorted(points.select(100, avoid_from=file, avoid_threshold=0.99).ids) == [*range(3, 100)]
-    assert sorted(points.match(file, above=0.99).to_arrow()["id"].to_pylist()) == [0, 1, 2]
 
 
 def test_a_named_index_is_not_numbered_anew(tmp_path):

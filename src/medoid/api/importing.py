@@ -87,16 +87,11 @@ def no_order(loss: str) -> BadRequest:
     )
 
 
-def other_columns(collection: HasColumns) -> set[str]:
-    """Those that its rows or their files have had, and that have given no IDs."""
-    found = {*collection.schema.attributes, *(collection.left_out_columns or ())}
-    return found.difference(collection.id_columns or ())
-
-
 def check_id_column(options: Options, read: Sequence[str] | None, collection: HasColumns) -> None:
     """`read` are the columns from which an import takes its IDs."""
+    others = {*collection.schema.attributes, *(collection.left_out_columns or ())}
     for column in () if options.get("id_column") is not None else read or ():
-        refuse_guess(column, other_columns(collection))
+        refuse_guess(column, others.difference(collection.id_columns or ()))
 
 
 def new_placing(options: Options, rows: int, stamp: Stamp | None = None) -> dict[str, int]:

@@ -16,6 +16,7 @@ from medoid.readers import Source
 from medoid.rows.batches import from_arrays, from_table
 from medoid.rows.columns import NoIdColumn
 from medoid.rows.ipc import encode_parts
+from medoid.rows.placement import last_of_each_id
 from medoid.rows.schema import Schema
 from medoid.rows.vector_columns import NoVectors, OtherVectors
 from medoid.storage.container import pack_in_blocks
@@ -70,14 +71,20 @@ def _like_rows(table: Any, of_rows: Mapping[str, Any]) -> pa.Table:
 def rows_to_match(
     rows: Any, schema: Schema, of_rows: Mapping[str, Any] | None = None, role: str = "against"
 ) -> pa.Table:
-    """From files, which may be open already, an array or a table. A row counts even if its ID repeats."""
+    """From files, which may be open already, an array or a table."""
     if isinstance(rows, str | os.PathLike):
         rows = open_like_rows(rows, of_rows or {})
     if isinstance(rows, Source):
         against.check_size(rows.expected_rows * against.row_bytes(rows.schema), role)
-        batch, skipped = rows.read_all()
+        read, skipped = rows.read_all()
         for row in skipped:
             _log.warning(f"skipped {row}")
+        # A match names its rows by their IDs. Those of an outside set name nothing.
+        batch = last_of_each_id(read) if len(read) and role == "against" else read
+        if replaced := len(read) - len(batch):
+            _log.warning(
+                f"replaced {replaced:,} rows {against.purpose(role)}, since a later row has the same ID"
+            )
     elif is_table(rows):
         batch = _like_rows(
             rows.read_all() if isinstance(rows, pa.RecordBatchReader) else in_memory(rows), of_rows or {}

@@ -37,7 +37,6 @@ from medoid.api.collections import (
     Written,
 )
 from medoid.api.headers import COLLECTION, ID_COLUMNS, LEFT_OUT_COLUMNS, MAX_NOTED_COLUMNS, SENT
-from medoid.api.importing import other_columns
 from medoid.api.jobs import ARROW, JobInfo, Submit
 from medoid.api.losses import AcceptedLoss
 from medoid.api.purges import PurgeInfo
@@ -152,9 +151,12 @@ class Collection:
         elif is_table(ids):
             check_names(attributes, ("id_column", "vector_column"))
             stored = self.schema.attributes
-            has_vectors, others = bool(self.schema.dim), () if "id_column" in attributes else self._not_ids
+            has_vectors, imported = (
+                bool(self.schema.dim),
+                () if "id_column" in attributes else self._id_columns,
+            )
             batch = from_table(
-                in_memory(ids), **attributes, has_vectors=has_vectors, stored=stored, not_ids=others
+                in_memory(ids), **attributes, has_vectors=has_vectors, stored=stored, imported=imported
             )
             batch = scalars_only(batch, stored)
         elif not self.schema.dim:
@@ -184,13 +186,13 @@ class Collection:
         return len(rows)
 
     @functools.cached_property
-    def _not_ids(self) -> set[str]:
-        """The other columns of its rows, or of those that it annotates."""
+    def _id_columns(self) -> list[str]:
+        """Those from which imports took the IDs of its rows, or of the rows that it annotates."""
         rows = self.info
         if parent := rows.annotates:
             with contextlib.suppress(NotFound):
                 rows = self._transport.call("GET", path_of("collections", parent), CollectionInfo)
-        return other_columns(rows)
+        return rows.id_columns or []
 
     def _insert_pieces(self, rows: pa.Table) -> None:
         pieces, known = in_pieces(rows), self.schema.attributes

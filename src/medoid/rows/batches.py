@@ -45,12 +45,12 @@ def from_table(
     for_collection: bool = True,
     has_vectors: bool = True,
     stored: Mapping[str, AttributeType] | None = None,
-    not_ids: Collection[str] | None = None,
+    imported: Collection[str] = (),
 ) -> pa.Table:
     """An Arrow table, a data frame or set, or a dict of columns. A column not named is found if it is clear.
 
     Rows that go into no collection may be numbered. `stored` are the attributes that a collection has.
-    The columns `not_ids`, by default those, give the IDs only if they are named.
+    Beside a column from which its IDs were `imported`, another gives them only if it is named.
     """
     if isinstance(table, Mapping) and is_dataset(table):
         raise BadRequest(f"the data set has the splits {listed(list(table))}; give one of them")
@@ -83,8 +83,8 @@ def from_table(
                 "pass list(rows.values()) with ids=list(rows), or a data frame"
             )
     is_named, id_column = id_column is not None, find_id_column(table.column_names, id_column)
-    if not (is_named or is_result(table.column_names)):
-        refuse_guess(id_column, (stored or ()) if not_ids is None else not_ids)
+    if not (is_named or is_result(table.column_names) or set(imported).isdisjoint(table.column_names)):
+        refuse_guess(id_column, set(table.column_names).difference(imported, [ID]))
     if id_column is None and not for_collection:
         id_column, table = ID, table.append_column(ID, [id_array(_row_labels(given, len(table)))])
     if id_column is None:
