@@ -52,6 +52,16 @@ class Lance:
     def read(self):
         return self.open().to_table()
 
+    def repeat_fragment_id(self):
+        """Its third fragment gets the second's, as earlier releases of Lance allowed."""
+        earlier = set(Path(self.path).glob("_versions/*.manifest"))
+        self.open().update_config({"owner": "search"})
+        (manifest,) = set(Path(self.path).glob("_versions/*.manifest")) - earlier
+        data, name = bytearray(manifest.read_bytes()), self.open().get_fragment(2).data_files()[0].path
+        data[data.rindex(b"\x08\x02\x12", 0, data.rindex(name.encode())) + 1] = 1
+        manifest.write_bytes(data)
+        assert [each.fragment_id for each in self.open().get_fragments()] == [0, 1, 1]
+
 
 def _z85(data):
     return base64.b85encode(data, pad=True).decode().translate(_TO_Z85)

@@ -266,9 +266,9 @@ def is_table(rows: Any) -> bool:
 
 
 def in_memory(table: Any) -> Any:
-    """The rows of a Delta or Iceberg table, in the order that an import has. Any other table as it is."""
+    """The rows of a Delta or Iceberg table, in the order that its library has. Any other table as it is."""
     stored = table_of(InPython(table), None) if table_kind(table) in ("Delta", "Iceberg") else None
-    return rows_of(stored) if stored else table
+    return rows_of(stored.in_scan_order()) if stored else table
 
 
 def scalars_only(batch: pa.Table, attributes: Container[str] = ()) -> pa.Table:

@@ -39,6 +39,7 @@ _VERSION_KEYS = (
     *("mtime", "LastModified", "Last-Modified", "last_modified", "updated", "modify", "modificationTime"),
     *("ETag", "etag", "Content-MD5", "Digest", "sha", "blob_id", "CRC"),
 )
+_OF_A_TABLE = re.compile(r"_versions/[0-9]+\.manifest|_delta_log|metadata/[^/]*\.metadata\.json(\.gz)?")
 _CHANGED = "it has changed while it was read"
 _AN_END = 1 << 13
 # What the libraries raise on a file that is damaged or is not what its name says.
@@ -449,9 +450,16 @@ def _found(filesystem: Any, root: str, name: str, keys: ListedKeys) -> Found:
 
     def examined(path: str) -> tuple[str, File | None]:
         inside = path.removeprefix(root.rstrip("/") + "/")
-        return inside, None if _is_left_over(inside, 0) else _file(filesystem, path, f"{top}/{inside}", keys)
+        try:
+            name = f"{top}/{inside}"
+            return inside, None if _is_left_over(inside, 0) else _file(filesystem, path, name, keys)
+        except FileNotFoundError:  # a table's writers and its upkeep remove files that its version lacks
+            if not is_table:
+                raise
+            return inside, None
 
     paths = sorted(listing.files_under(filesystem, root, keys), key=_natural)
+    is_table = any(_OF_A_TABLE.fullmatch(path, len(root.rstrip("/")) + 1) for path in paths)
     for inside, file in listing.side_by_side(filesystem, examined, paths):
         if start := _hidden_start(inside, 0):
             hidden.add(f"{top}/{start}")

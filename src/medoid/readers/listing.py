@@ -255,7 +255,12 @@ def _branch(
         is_file = ENDING.search(name) or name.startswith(".")
         kind = ((look_up(filesystem, path) if is_file else filesystem.info(path)) or entry)["type"]
     below = _walk(filesystem, path, enters, None, above) if kind == "directory" and enters(path) else ()
-    return [(path, kind == "directory"), *below]
+    try:
+        return [(path, kind == "directory"), *below]
+    except FileNotFoundError:
+        if not is_local(filesystem) or os.path.lexists(path):
+            raise
+        return [(path, False)]  # it has gone since it was listed, which shows once it is looked at
 
 
 def _is_web_folder(filesystem: Any, url: str) -> bool:

@@ -18,6 +18,13 @@ _BUSY = errno.EBUSY, getattr(errno, "EREMOTEIO", errno.EIO)  # what s3fs makes o
 _OUT_OF_REACH = re.compile(
     "Connect|Timeout|IncompleteRead|ClientPayload|HTTPClientError|Service(Request|Response)Error"
 )
+# Lance, delta-rs and Arrow give a store's failures only as text. Any but a refusal may pass.
+_OF_A_STORE = re.compile(r"Generic \w+ error| retries|AWS Error|google::cloud::Status|Azure Error")
+_REFUSED = re.compile(
+    r"(status|status code|Error):? \[?4(?!08|25|29)\d\d\b|ACCESS_DENIED|PERMISSION_DENIED|UNAUTHENTICATED"
+    r"|INVALID_|NO_SUCH_|NOT_FOUND|SIGNATURE_|ExpiredToken|status 301|without LOCATION|builder error"
+    r"|Generic (Config|Local\w*|Memory) error|Failed to get AWS credentials"
+)
 _LONGEST_CALL = 540.0  # seconds, within the ten minutes for which a transfer may stand still
 
 
@@ -34,6 +41,8 @@ def may_pass(error: BaseException) -> bool:
     if any(_OUT_OF_REACH.search(kind.__name__) for kind in type(error).__mro__):
         return True
     if getattr(error, "errno", 0) in _BUSY or any(each in PASSING_STATUSES for each in _statuses(error)):
+        return True
+    if _OF_A_STORE.search(str(error)) and not _REFUSED.search(str(error)):
         return True
     return error.__cause__ is not None and may_pass(error.__cause__)
 

@@ -8,7 +8,7 @@ import shutil
 import tempfile
 import uuid
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cache, partial
 from pathlib import Path
 from typing import Any
@@ -16,6 +16,7 @@ from urllib.parse import unquote
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from medoid.api.tables import TableVersion
@@ -62,10 +63,10 @@ class Delta(Table):
             [digest(table.metadata().id)],
         )
         mapping = table.metadata().configuration.get("delta.columnMapping.mode", "none").lower()
-        schema = pa.schema(_as_stored(each, mapping) for each in pa.schema(table.schema().to_arrow()))
-        added = pa.table(table.get_add_actions()).sort_by(
-            [("modification_time", "ascending"), ("path", "ascending")]
-        )
+        schema = pa.schema(_as_stored(each, mapping) for each in _schema_of(table))
+        added = pa.table(table.get_add_actions())
+        by_age = pc.sort_indices(added, [("modification_time", "ascending"), ("path", "ascending")])
+        added, self.scanned = added.take(by_age), np.argsort(by_age.to_numpy()).tolist()
         is_parted = "partition" in added.column_names
         partitions = added.select(["partition"] * is_parted).flatten().combine_chunks()
         deleted, self.pieces, self.plain_files = _deleted(table, added), [], set[str]()
@@ -133,6 +134,18 @@ def _copy_of_log(filesystem: Any, root: str, version: int | None) -> Iterator[st
         yield folder
 
 
+def _schema_of(table: Any) -> pa.Schema:
+    """A field keeps the marks of Arrow's extension type, though Delta may store it as that does not allow."""
+    try:
+        return pa.schema(table.schema().to_arrow())
+    except pa.ArrowInvalid:
+        bare = json.loads(
+            table.schema().to_json(),
+            object_hook=lambda each: {k: v for k, v in each.items() if not k.startswith("ARROW:extension:")},
+        )
+        return pa.schema(library("Delta").Schema.from_json(json.dumps(bare)).to_arrow())
+
+
 def _check_protocol(protocol: Any) -> None:
     unknown = sorted(set(protocol.reader_features or ()) - _FEATURES)
     if unknown or protocol.min_reader_version > 3:
@@ -145,7 +158,9 @@ def _needed(filesystem: Any, root: str, version: int | None) -> list[str]:
     first, note = 0, f"{root}/{LOG}/_last_checkpoint"
     if listing.is_there(filesystem, note):
         with turn_at(filesystem), filesystem.open(note, "rb") as file:
-            first = int(json.loads(file.read(1 << 24))["version"])
+            hint = file.read(1 << 24)
+        with suppress(ValueError, KeyError, TypeError):  # it is written in place, and may be cut short
+            first = int(json.loads(hint)["version"])
     names = log_of(filesystem, root)
     is_there = any(name.startswith(f"{first:020}.checkpoint.") for name in names)
     if version is not None:

@@ -29,7 +29,12 @@ def tables_among(
         if way:
             with reading(each.name), by_library(way[0], each.name):
                 tables.append(way[1](version))
-    return list({each.at: each for each in tables}.values())  # one that is given twice is read once
+    by_place: dict[tuple[str, str], Table] = {}
+    for own in tables:  # one that is given twice is read once
+        first = by_place.setdefault((own.at.kind, own.at.location), own)
+        if [each.changed for each in first.pieces] != [each.changed for each in own.pieces]:
+            raise BadRequest(f"the paths name several versions of the table {own.at.location}; give just one")
+    return list(by_place.values())
 
 
 def _way_to_open(found: Found, confinement: UrlToFs | None, as_given: bool) -> tuple[str, _Open] | None:

@@ -3,7 +3,7 @@
 import posixpath
 import re
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import cache, partial
 from typing import Any
 
@@ -15,7 +15,7 @@ import pyarrow.parquet as pq
 from medoid.api.tables import TableVersion
 from medoid.errors import BadRequest
 from medoid.readers.files import File, name_of
-from medoid.readers.tables.parquet_rows import FIELD_ID, STORED_AS, ParquetRows
+from medoid.readers.tables.parquet_rows import FIELD_ID, INSIDE, STORED_AS, ParquetRows
 from medoid.readers.tables.places import Places
 from medoid.readers.tables.table import Piece, Table, is_confined, library, location_of
 
@@ -49,12 +49,18 @@ class Iceberg(Table):
         snapshot = metadata.current_snapshot() if version is None else _snapshot(metadata, version)
         scan = table.scan(snapshot_id=snapshot.snapshot_id if snapshot and version else None)
         self.at = TableVersion("Iceberg", location, str(snapshot.snapshot_id) if snapshot else NO_SNAPSHOT)
-        self.signs, self._columns = [str(metadata.table_uuid)], scan.projection()
+        # A change of columns makes no snapshot. A tag keeps its snapshot's, but a branch has the table's.
+        is_branch = version in metadata.refs and metadata.refs[version].snapshot_ref_type == "branch"
+        self._columns = metadata.schema() if is_branch else scan.projection()
+        self.signs = [str(metadata.table_uuid)]
         names = dict(_mapped_names(metadata.name_mapping() or ()))
         as_arrow = library("Iceberg", "io.pyarrow").schema_to_pyarrow(self._columns)
         self._schema = pa.schema(_as_stored(each, names) for each in as_arrow)
         ages, self.pieces, read = self._ages(snapshot), [], cache(self._positions)
-        for task in sorted(scan.plan_files() if snapshot else (), key=lambda each: ages[each.file.file_path]):
+        tasks = list(scan.plan_files()) if snapshot else []
+        by_age = sorted(range(len(tasks)), key=lambda at: ages[tasks[at].file.file_path])
+        self.scanned = np.argsort(by_age).tolist()
+        for task in map(tasks.__getitem__, by_age):
             if (file := task.file).file_format.name != "PARQUET":
                 raise BadRequest(
                     f"this table of Iceberg has files of {file.file_format.name}; only Parquet is read"
@@ -91,14 +97,16 @@ class Iceberg(Table):
 
     def _constants(self, file: Any) -> dict[str, pa.Array]:
         """As in the specification's "Column Projection"."""
-        values = {each.field_id: each.initial_default for each in self._columns.fields}
+        fields = dict(_with_paths(self._schema))
+        values = {number: self._columns.find_field(number).initial_default for number in fields}
         for place, each in enumerate(self._metadata.specs()[file.spec_id].fields):
             if str(each.transform) == "identity":
                 values[each.source_id] = file.partition[place]
+        stored = file.column_sizes or file.value_counts or {}
         return {
-            each.name: pa.array([getattr(value, "bytes", value)], self._schema.field(each.name).type)
-            for each in self._columns.fields
-            if (value := values[each.field_id]) is not None
+            path: pa.array([getattr(value, "bytes", value)], kind)
+            for number, (path, kind) in fields.items()
+            if (value := values[number]) is not None and not (INSIDE in path and number in stored)
         }
 
     def _positions(self, url: str, file_format: str) -> Callable[[str], pa.ChunkedArray]:
@@ -169,6 +177,14 @@ def _deleted(task: Any, read: Callable[[str, str], Callable[[str], pa.ChunkedArr
     for each in task.delete_files:
         deleted[read(each.file_path, each.file_format.name)(task.file.file_path).to_numpy()] = True
     return deleted
+
+
+def _with_paths(fields: Iterable[pa.Field], above: str = "") -> Iterator[tuple[int, tuple[str, pa.DataType]]]:
+    """By their IDs, and with the fields of their structs."""
+    for each in fields:
+        yield int(each.metadata[FIELD_ID]), (above + each.name, each.type)
+        if pa.types.is_struct(each.type):
+            yield from _with_paths(each.type, above + each.name + INSIDE)
 
 
 def _mapped_names(fields: Any) -> list[tuple[bytes, bytes]]:

@@ -4,10 +4,13 @@ import os
 import posixpath
 import re
 import tempfile
-from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
+from urllib.parse import quote
 
 import pyarrow as pa
 
@@ -25,12 +28,14 @@ from medoid.readers.tables.table import (
     is_confined,
     library,
     location_of,
+    lost_index,
     plain_schema,
     top_level,
 )
 from medoid.readers.typed_tables import TypedReader
 
 MANIFEST = re.compile(r"_versions/([0-9]+)\.manifest")
+_BRANCHES = re.compile("/tree(?=/)")
 _LAST = (1 << 64) - 1  # from which newer tables count their manifests down
 _STORES = {
     "s3": "s3",
@@ -53,9 +58,26 @@ class LanceRows(Rows, frozen=True):
     """None if the table has no rows."""
     files: list[str]
     count: int
+    """As its metadata has it, for a node of release 0.7.0. Early releases of Lance got that wrong."""
 
     def reader(self, piece: Piece, vector_column: str | None, has_vectors: bool) -> Reader:
         return _Reader(piece, self, vector_column, has_vectors)
+
+
+class _Version:
+    """As a client holds it open. The library cannot renew a store's keys, so new ones open it again."""
+
+    def __init__(self, open_at: Callable[..., Any], address: Callable[[], dict[str, Any]] = dict) -> None:
+        self._open_at, self._address, self._lock = open_at, address, threading.Lock()
+        self._used: dict[str, Any] | None = None
+
+    def now(self) -> tuple[Any, list[Any]]:
+        """The data set and its fragments."""
+        with self._lock:
+            if (address := self._address()) != self._used:
+                dataset = self._open_at(**address)
+                self._used, self._open = address, (dataset, dataset.get_fragments() or [None])
+            return self._open
 
 
 class _Reader(TypedReader):
@@ -64,34 +86,53 @@ class _Reader(TypedReader):
         super().__init__(piece, vector_column, has_vectors)
 
     @contextmanager
-    def _dataset(self, files: Sequence[str] = ()) -> Iterator[Any]:
+    def _fragment(self) -> Iterator[tuple[Any, Any]]:
+        """With its data set."""
         piece, own = self._piece, self._own
         with by_library("Lance", piece.name), ExitStack() as stack:
-            if (dataset := piece.held) is None:
-                dataset = stack.enter_context(_opened(piece.filesystem, own.root, own.manifest, files))
+            if piece.held:
+                version, place = piece.held
+                dataset, fragments = version.now()
+                fragment = fragments[place] if place < len(fragments) else None
+            else:
+                dataset = stack.enter_context(_opened(piece.filesystem, own.root, own.manifest, own.files))
                 fragment = None if own.fragment is None else dataset.get_fragment(own.fragment)
-                if digest(_facts(dataset, fragment)) != piece.changed:
-                    raise BadRequest("it has changed while it was read")
-            yield dataset
+            if digest(_facts(dataset, fragment)) != piece.changed:
+                raise BadRequest("it has changed while it was read")
+            yield dataset, fragment
 
     def _infer_schema(self) -> pa.Schema:
-        self.rows = self._own.count
-        with self._dataset() as dataset:
+        with self._fragment() as (dataset, fragment):
+            self.rows = fragment.count_rows() if fragment else 0
             fields = (
                 pa.field(each.name, pa.large_binary()) if _is_blob(each) else each for each in dataset.schema
             )
             return plain_schema(pa.schema(fields, dataset.schema.metadata))
 
     def _batches(self, columns: list[str], rows: int) -> Iterator[pa.RecordBatch]:
+        done, failed_at = 0, None
+        while True:
+            try:
+                for batch in self._batches_from(done, columns, rows):
+                    done += len(batch)
+                    yield batch
+                return
+            except BadRequest:  # the keys may have expired since the fragment was opened
+                if failed_at == done or listing.is_local(self._piece.filesystem):
+                    raise
+                failed_at = done
+
+    def _batches_from(self, first: int, columns: list[str], rows: int) -> Iterator[pa.RecordBatch]:
         if self._own.fragment is None:
             return
-        with self._dataset(self._own.files) as dataset:
+        with self._fragment() as (dataset, fragment):
             names = top_level(self._schema, columns)
             for name in (name for name in names if _is_blob(dataset.schema.field(name))):
                 raise BadRequest(f"column {name!r} holds blobs, which are not read")
             has_lists = any(pa.types.is_nested(self._schema.field(name).type) for name in names)
-            yield from dataset.get_fragment(self._own.fragment).to_batches(
+            yield from fragment.to_batches(
                 columns=names,
+                offset=first or None,
                 batch_size=min(rows, _VECTORS_AT_ONCE) if has_lists else rows,
                 batch_readahead=2,
                 io_buffer_size=_READ_AHEAD,
@@ -100,20 +141,28 @@ class _Reader(TypedReader):
 
 class Lance(Table):
     def __init__(
-        self, dataset: Any, filesystem: Any, root: str, location: str, manifests: dict[int, str]
+        self, version: _Version, filesystem: Any, root: str, location: str, manifests: dict[int, str]
     ) -> None:
         """`manifests` are by version. Only the nodes need them."""
+        dataset, fragments = version.now()
         self.at = TableVersion("Lance", location, str(dataset.version))
-        self._dataset, self._place, self._manifests = dataset, (filesystem, root), manifests
-        held = None if is_confined(filesystem) else dataset
-        self.pieces, self._files = [], list[str]()
-        for fragment in dataset.get_fragments() or [None]:
+        self._version, self._place, self._manifests = version, (filesystem, root), manifests
+        self.pieces, self._files, numbers, stated = [], list[str](), set[int | None](), 0
+        for place, fragment in enumerate(fragments):
             files = _files_of(fragment, is_confined(filesystem)) if fragment else []
-            number, count = (fragment.fragment_id, _count(fragment)) if fragment else (None, 0)
+            number, count = (fragment.fragment_id, _stated_rows(fragment)) if fragment else (None, 0)
             rows = LanceRows(root, manifests.get(dataset.version, ""), number, files, count)
             path, name = f"{root}/{number}", posixpath.join(location, *files[:1])
+            if number in numbers:  # as earlier releases of Lance allowed
+                if is_confined(filesystem):
+                    raise Forbidden("this table of Lance repeats a fragment's ID, so only a client reads it")
+                path += f".{place}"
+            numbers.add(number)
+            held = None if is_confined(filesystem) else (version, place)
             self.pieces.append(Piece.at(filesystem, path, name, _facts(dataset, fragment), rows, held))
             self._files += map(digest, files[:1])
+            stated += count
+        self.lost_index = lost_index(dataset.schema, stated)
         self.signs = [self._files[0] if self._files else "", stamp_of(dataset)]
 
     def continues(self, version: str, signs: Sequence[str]) -> bool | None:
@@ -121,12 +170,12 @@ class Lance(Table):
         if version == self.at.version:
             return self.signs[1] == signs[1]
         with by_library("Lance", self.at.location):
-            number, filesystem = int(version), self._place[0]
-            known = self._manifests or {each["version"]: "" for each in self._dataset.version_refs()}
+            number, filesystem, (dataset, _) = int(version), self._place[0], self._version.now()
+            known = self._manifests or {each["version"]: "" for each in dataset.version_refs()}
             if number not in known:
                 return None if number < max(known) or signs[0] in self._files else False
             if not is_confined(filesystem):
-                return stamp_of(self._dataset.checkout_version(number)) == signs[1]
+                return stamp_of(dataset.checkout_version(number)) == signs[1]
             with _opened(*self._place, known[number]) as earlier:
                 return stamp_of(earlier) == signs[1]
 
@@ -140,20 +189,53 @@ def open_lance(filesystem: Any, root: str, names: Sequence[str], version: str | 
     lance = library("Lance", is_for_nodes=is_confined(filesystem))
     manifests = {_version_of(name): name for name in names}
     number = max(manifests) if version is None else int(version) if re.fullmatch("[0-9]+", version) else None
+    if version is not None and (number is None or _has_tag(filesystem, root, version)):
+        tag = _tag(filesystem, root, manifests[max(manifests)], version)
+        if number in manifests and (tag["version"], tag.get("branch")) != (number, None):
+            raise BadRequest(
+                f"{version} is both a version and a tag, which is on version {tag['version']}. A number that "
+                f"begins with a zero is no such tag: give 0{version} or 0{tag['version']}"
+            )
+        if tag.get("branch") and is_confined(filesystem):
+            raise Forbidden(f"the tag {version!r} is on a branch, which only a client reads")
+        number = tag["version"] if is_confined(filesystem) else None
     if number is not None and number not in manifests:
         raise BadRequest(f"it has no version {version}; it has {min(manifests)} to {max(manifests)}")
     location = location_of(filesystem, root)
-    if not is_confined(filesystem):
-        dataset = lance.dataset(**_address(filesystem, root), version=version if number is None else number)
-        return Lance(dataset, filesystem, root, location + branch_of(dataset), {})
-    if number is None:
-        with _opened(filesystem, root, manifests[max(manifests)], [f"_refs/tags/{version}.json"]) as newest:
-            tag = newest.tags.list()[version]
-        if tag.get("branch"):
-            raise Forbidden(f"the tag {version!r} is on a branch, which only a client reads")
-        number = tag["version"]
+    if number is None or not is_confined(filesystem):
+        open_at = partial(lance.dataset, version=version if number is None else number)
+        own = _Version(open_at, partial(_address, filesystem, root))
+        return Lance(own, filesystem, root, location + branch_of(own.now()[0]), {})
     with _opened(filesystem, root, manifests[number]) as dataset:
-        return Lance(dataset, filesystem, root, location, manifests)
+        return as_lance(dataset, filesystem, root, location, manifests)
+
+
+def as_lance(dataset: Any, filesystem: Any, root: str, location: str, manifests: dict[int, str]) -> Lance:
+    return Lance(_Version(lambda: dataset), filesystem, root, location, manifests)
+
+
+def _has_tag(filesystem: Any, root: str, name: str) -> bool:
+    """A branch has the tags of its table."""
+    for top in root, *(root[: each.start()] for each in _BRANCHES.finditer(root)):
+        with suppress(Forbidden, PermissionError):
+            if listing.is_there(filesystem, f"{top}/_refs/tags/{name}.json"):
+                return True
+    return False
+
+
+def _tag(filesystem: Any, root: str, newest: str, name: str) -> dict[str, Any]:
+    if not is_confined(filesystem):
+        tags = library("Lance").dataset(**_address(filesystem, root)).tags.list()
+    elif listing.is_there(filesystem, f"{root}/{(file := f'_refs/tags/{name}.json')}"):
+        with _opened(filesystem, root, newest, [file]) as dataset:
+            tags = dataset.tags.list()
+    elif _has_tag(filesystem, root, name):
+        raise Forbidden(f"the tag {name!r} lies above this branch, so only a client reads it")
+    else:
+        tags = {}
+    if name not in tags:
+        raise BadRequest(f"it has no version {name!r}: give a number or a tag")
+    return tags[name]
 
 
 def branch_of(dataset: Any) -> str:
@@ -196,7 +278,13 @@ def _opened(filesystem: Any, root: str, manifest: str, files: Sequence[str] = ()
             opened = stack.enter_context(filesystem.open(f"{root}/{name}", "rb"))
             (link := Path(folder, name)).parent.mkdir(parents=True, exist_ok=True)
             link.symlink_to(f"/proc/{os.getpid()}/fd/{opened.fileno()}")
-        yield lance.dataset(folder, version=_version_of(manifest))
+        try:
+            dataset = lance.dataset(folder, version=_version_of(manifest))
+        except (OSError, ValueError):
+            if _BRANCHES.search(os.path.realpath(root)):  # which need the folder of their table
+                raise Forbidden("this may be a branch of a Lance table, which only a client reads") from None
+            raise
+        yield dataset
 
 
 def _address(filesystem: Any, root: str) -> dict[str, Any]:
@@ -209,8 +297,11 @@ def _address(filesystem: Any, root: str) -> dict[str, Any]:
         raise refusal(
             f"a table of Lance is read only from a disk or a bucket, not from {name_of(filesystem, root)}"
         )
+    # The library decodes a URL. Only for S3 is it known to do so just once, so that no key leads up.
+    if "s3" not in scheme and is_confined(filesystem) and re.search(r"[%\\?#]", rest):
+        raise Forbidden(f"the name of {name_of(filesystem, root)} has signs which only a client reads")
     return {
-        "uri": f"{_STORES[scheme]}://{rest}",
+        "uri": f"{_STORES[scheme]}://{quote(rest, safe='/@=:')}",
         "storage_options": _of_s3(filesystem) if "s3" in scheme else None,
     }
 
@@ -223,7 +314,9 @@ def _of_s3(filesystem: Any) -> dict[str, str]:
         return found and await found.get_frozen_credentials()
 
     endpoint, region = filesystem.s3.meta.endpoint_url, filesystem.s3.meta.region_name
-    options = {} if endpoint.endswith(".amazonaws.com") else {"endpoint": endpoint, "region": region}
+    is_usual = re.fullmatch(r"https://s3(\.[-\w]+)?\.amazonaws\.com", endpoint)
+    options = {} if is_usual else {"endpoint": endpoint, "region": region}
+    options |= {"request_payer": "true"} if filesystem.req_kw else {}
     options |= {"allow_http": "true"} if endpoint.startswith("http:") else {}
     if filesystem.anon:
         return options | {"skip_signature": "true"}
@@ -247,8 +340,9 @@ def _files_of(fragment: Any, is_for_nodes: bool) -> list[str]:
     return [*(f"data/{each.path}" for each in data), *deletions]
 
 
-def _count(fragment: Any) -> int:
-    return fragment.count_rows() if fragment.metadata.num_rows is None else fragment.metadata.num_rows
+def _stated_rows(fragment: Any) -> int:
+    own = fragment.metadata
+    return (own.physical_rows or 0) - ((own.deletion_file and own.deletion_file.num_deleted_rows) or 0)
 
 
 def _facts(dataset: Any, fragment: Any) -> object:

@@ -19,7 +19,8 @@ from medoid.readers.known import digest
 from medoid.readers.reader import Reader
 from medoid.readers.tables.delta import Delta, id_in_log
 from medoid.readers.tables.iceberg import Iceberg
-from medoid.readers.tables.lance import Lance, branch_of, stamp_of
+from medoid.readers.tables.lance import as_lance, branch_of, stamp_of
+from medoid.readers.tables.parquet_rows import ParquetRows, in_common_types
 from medoid.readers.tables.places import Places
 from medoid.readers.tables.table import Piece, Rows, Table, by_library, library, plain_schema, top_level
 from medoid.readers.typed_tables import TypedReader
@@ -39,8 +40,8 @@ class InPython(str):
         match table_kind(value):
             case "Lance":
                 with by_library("Lance", shown(value.uri)):
-                    url, version = value.uri.rstrip("/") + branch_of(value), str(value.version)
-                    sign = stamp_of(value)
+                    url = value.uri.rstrip("/") + branch_of(value)
+                    version, sign = f"0{value.version}", stamp_of(value)  # with a zero, it is no tag
             case "Delta":
                 url, version, sign = value.table_uri, str(value.version()), digest(value.metadata().id)
             case "Iceberg":
@@ -59,7 +60,8 @@ class InPython(str):
 
 def _path_of(url: str, is_quoted: bool) -> str:
     path = re.sub("^file:(//)?(?=/)", "", url)
-    path = unquote(path) if is_quoted and path != url else path
+    is_url = path != url or re.fullmatch("[^?#]+://[^?#]+", url)  # a query stays as it is spelled
+    path = unquote(path) if is_quoted and is_url else path
     return re.sub("^s3a://", "s3://", path).rstrip("/") if "://" in path else os.path.abspath(path)
 
 
@@ -73,7 +75,7 @@ def table_of(given: InPython, version: str | None) -> Table | None:
     location = os.path.realpath(root) if is_local else shown(root)
     with by_library(kind, location):
         if kind == "Lance":
-            return Lance(value, places.filesystem, root, location, {})
+            return as_lance(value, places.filesystem, root, location, {})
         if kind == "Iceberg":
             return Iceberg(value.metadata, version, places, location, None if is_local else value.io)
         id_at = partial(id_in_log, value.table_uri, storage_options=value._storage_options)
@@ -87,15 +89,18 @@ def table_of(given: InPython, version: str | None) -> Table | None:
         return Delta(value, places, root, location, id_at, pyarrow.fs.PyFileSystem(handler))
 
 
-def rows_of(table: Table) -> pa.Table:
+def rows_of(pieces: list[Piece]) -> pa.Table:
     def read(piece: Piece) -> pa.Table:
         with reading(piece.name):
             reader = piece.rows.reader(piece, None, False)
             assert isinstance(reader, TypedReader)
             return reader.whole()
 
-    with Pool(8) as pool:
-        return pa.concat_tables(pool.map(read, table.pieces), promote_options="permissive")
+    with Pool(8) as pool, reading(pieces[0].name):
+        parts = list(pool.map(read, pieces))
+        if isinstance(rows := pieces[0].rows, ParquetRows):
+            parts = in_common_types(parts, rows)
+        return pa.concat_tables(parts, promote_options="permissive")
 
 
 def pieces_of(given: InPython) -> list[Piece]:
@@ -130,9 +135,10 @@ def _saved(value: Any) -> tuple[pa.Buffer, str]:
     """As a mapped file that has no name, and a digest of it."""
     with tempfile.NamedTemporaryFile(prefix="medoid-") as file:
         batches = _batches_of(value)
-        with pa.OSFile(file.name, "wb") as sink, pa.ipc.new_file(sink, _plain(batches.schema)) as writer:
+        schema = pa.schema(map(_plain, batches.schema), batches.schema.metadata)
+        with pa.OSFile(file.name, "wb") as sink, pa.ipc.new_file(sink, schema) as writer:
             for batch in batches:
-                writer.write_batch(batch.cast(_plain(batches.schema)))
+                writer.write_batch(batch.cast(schema))
         return pa.memory_map(file.name).read_buffer(), hashlib.file_digest(file, "sha1").hexdigest()
 
 
@@ -148,12 +154,19 @@ def _batches_of(value: Any) -> pa.RecordBatchReader:
     return (value.scanner() if hasattr(value, "scanner") else value).to_reader()
 
 
-def _plain(schema: pa.Schema) -> pa.Schema:
-    """A file can have only one dictionary for each column."""
-    fields = (
-        each.with_type(each.type.value_type) if pa.types.is_dictionary(each.type) else each for each in schema
-    )
-    return pa.schema(fields, schema.metadata)
+def _plain(field: pa.Field) -> pa.Field:
+    """A file can have only one dictionary for each field."""
+    if pa.types.is_dictionary(kind := field.type):
+        return field.with_type(kind.value_type)
+    if pa.types.is_struct(kind):
+        return field.with_type(pa.struct(map(_plain, kind)))
+    if pa.types.is_map(kind):
+        return field.with_type(pa.map_(_plain(kind.key_field), _plain(kind.item_field), kind.keys_sorted))
+    if pa.types.is_large_list(kind):
+        return field.with_type(pa.large_list(_plain(kind.value_field)))
+    if pa.types.is_list(kind) or pa.types.is_fixed_size_list(kind):
+        return field.with_type(pa.list_(_plain(kind.value_field), getattr(kind, "list_size", -1)))
+    return field
 
 
 def _filesystem(is_local: bool) -> Any:

@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from medoid.errors import BadRequest
 from medoid.readers.reader import Reader
@@ -18,6 +19,8 @@ from medoid.readers.typed_tables import ParquetReader
 FIELD_ID = b"PARQUET:field_id"
 STORED_AS = b"medoid:stored_as"
 """The names that a field may have in a file without field IDs, a line each. By default its own."""
+INSIDE = "\x1f"
+"""Joins a struct's name and its field's, as the name of a constant."""
 
 
 class ParquetRows(Rows, frozen=True):
@@ -34,14 +37,12 @@ class ParquetRows(Rows, frozen=True):
         cls, schema: pa.Schema, constants: Mapping[str, pa.Array], deleted: np.ndarray | None = None
     ) -> "ParquetRows":
         bits = b"" if deleted is None or not deleted.any() else np.packbits(deleted).tobytes().rstrip(b"\0")
-        row = pa.table(constants)
-        return cls(
-            _packed(schema.empty_table()), _packed(row) if constants else b"", bits and zlib.compress(bits)
-        )
+        row, empty = pa.table(constants), pa.Table.from_batches([], schema)
+        return cls(_packed(empty), _packed(row) if constants else b"", bits and zlib.compress(bits))
 
     @classmethod
     def none(cls, schema: pa.Schema) -> "ParquetRows":
-        return cls(_packed(schema.empty_table()), b"", has_file=False)
+        return cls(_packed(pa.Table.from_batches([], schema)), b"", has_file=False)
 
     def reader(self, piece: Piece, vector_column: str | None, has_vectors: bool) -> Reader:
         return _Reader(piece, self, vector_column, has_vectors)
@@ -65,7 +66,7 @@ class _Reader(ParquetReader):
         self._wanted, self._sources = wanted, {each.name: _source(each, stored) for each in wanted}
         if self._own.has_file and not any(self._sources.values()):
             raise BadRequest("it has none of its table's columns")
-        empty = pa.RecordBatch.from_pylist([], stored)
+        empty = pa.record_batch([pa.nulls(0, each.type) for each in stored], schema=stored)
         return self._as_in_table(empty, wanted.names).schema
 
     def _batches(self, columns: list[str], rows: int) -> Iterator[pa.RecordBatch]:
@@ -83,13 +84,34 @@ class _Reader(ParquetReader):
 
     def _as_in_table(self, batch: pa.RecordBatch, names: list[str]) -> pa.RecordBatch:
         def column(name: str) -> pa.Array:
-            if source := self._sources[name]:
-                return _converted(batch[source], self._wanted.field(name).type)
-            if name in self._constants.column_names:
-                return pa.repeat(self._constants[name][0], len(batch))
-            return pa.nulls(len(batch), self._wanted.field(name).type)
+            values = batch[source] if (source := self._sources[name]) else None
+            return self._converted(values, self._wanted.field(name).type, name, len(batch))
 
         return pa.record_batch({name: column(name) for name in names}) if names else batch
+
+    def _converted(self, values: pa.Array | None, kind: pa.DataType, path: str, rows: int) -> pa.Array:
+        """A type may have been widened since the file was written. Lists stay, as vectors may be of any."""
+        if values is None:
+            is_given = path in self._constants.column_names
+            return pa.repeat(self._constants[path][0], rows) if is_given else pa.nulls(rows, kind)
+        if _are(pa.types.is_struct, kind, values.type) and kind.num_fields:
+            sources = [(each, _source(each, values.type)) for each in kind]
+            fields = [
+                self._converted(values.field(it) if it else None, each.type, path + INSIDE + each.name, rows)
+                for each, it in sources
+            ]
+            return pa.StructArray.from_arrays(fields, [each.name for each in kind], mask=values.is_null())
+        is_as_good = pa.types.is_nested(kind) or _are(pa.types.is_timestamp, kind, values.type)
+        return values if is_as_good or values.type == kind else values.cast(kind)
+
+
+def in_common_types(parts: list[pa.Table], rows: ParquetRows) -> list[pa.Table]:
+    """A column takes its table's type where the files differ, as when only some have Spark's INT96 times."""
+    for at, wanted in enumerate(_unpacked(rows.schema).schema):
+        if len({part.field(at).type for part in parts}) > 1:
+            cast = pc.CastOptions(wanted.type, allow_time_truncate=True)
+            parts = [part.set_column(at, wanted.name, part[at].cast(options=cast)) for part in parts]
+    return parts
 
 
 def _source(wanted: pa.Field, stored: Iterable[pa.Field]) -> str | None:
@@ -101,20 +123,6 @@ def _source(wanted: pa.Field, stored: Iterable[pa.Field]) -> str | None:
     names = marks[STORED_AS].decode().split("\n") if STORED_AS in marks else [wanted.name]
     alike = [each.name for each in stored if each.name.lower() in map(str.lower, names)]  # as Spark does
     return next((name for name in alike if name in names), alike[0] if alike else None)
-
-
-def _converted(values: pa.Array, kind: pa.DataType) -> pa.Array:
-    """A type may have been widened since the file was written. Lists stay, as vectors may be of any."""
-    if pa.types.is_struct(kind) and pa.types.is_struct(values.type) and kind.num_fields:
-        fields = [
-            _converted(values.field(source), each.type)
-            if (source := _source(each, values.type))
-            else pa.nulls(len(values), each.type)
-            for each in kind
-        ]
-        return pa.StructArray.from_arrays(fields, [each.name for each in kind], mask=values.is_null())
-    is_as_good = pa.types.is_nested(kind) or _are(pa.types.is_timestamp, kind, values.type)
-    return values if is_as_good or values.type == kind else values.cast(kind)
 
 
 def _are(test: Any, *kinds: pa.DataType) -> bool:

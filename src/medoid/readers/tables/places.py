@@ -24,6 +24,8 @@ class Places:
             if filesystem is not self.filesystem:
                 raise Forbidden(f"the table has a file on another host or store, {shown(url)}")
             return filesystem, path
-        if "::" in url or ("://" not in url and not listing.is_local(self.filesystem)):
-            raise BadRequest(f"the table names the file {shown(url)}, which cannot be its own")
-        return url_to_fs(url if "://" in url else os.path.abspath(url))
+        if "::" not in url:
+            filesystem, path = url_to_fs(url if "://" in url else os.path.abspath(url))
+            if listing.is_local(self.filesystem) or not listing.is_local(filesystem):
+                return filesystem, path
+        raise BadRequest(f"the table names the file {shown(url)}, which cannot be its own")

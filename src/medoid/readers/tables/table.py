@@ -1,10 +1,11 @@
 """One version of a table, as pieces that the rest of the readers take for files."""
 
 import importlib
+import json
 import os
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -74,6 +75,12 @@ class Table(ABC):
     signs: list[str]
     """The last tells this version from any other table's with the same number."""
     notes: Sequence[str] = ()
+    lost_index: str | None = None
+    scanned: Sequence[int] = ()
+    """The places of the pieces as its library reads them, if that is in another order."""
+
+    def in_scan_order(self) -> list[Piece]:
+        return [self.pieces[at] for at in self.scanned] or self.pieces
 
     @abstractmethod
     def continues(self, version: str, signs: Sequence[str]) -> bool | None:
@@ -101,13 +108,10 @@ def by_library(kind: str, name: str) -> Iterator[None]:
         is_panic = type(error).__name__ == "PanicException"
         if isinstance(error, Error | MemoryError) or not (isinstance(error, Exception) or is_panic):
             raise
-        refusal = Unavailable if "://" in name and _may_pass(error) else BadRequest
+        refusal = (
+            Unavailable if "://" in name and isinstance(error, Exception) and may_pass(error) else BadRequest
+        )
         raise refusal(f"{name}: this table of {kind} cannot be read: {cause_of(error, name)}") from None
-
-
-def _may_pass(error: BaseException) -> bool:
-    """Lance gives a store's failures only as text, and does so once its own retries are spent."""
-    return isinstance(error, Exception) and (may_pass(error) or " retries" in str(error))
 
 
 def is_confined(filesystem: Any) -> bool:
@@ -127,6 +131,16 @@ def number_of(version: str, kind: TableKind) -> int:
 def plain_schema(schema: pa.Schema) -> pa.Schema:
     """What its first writer said of all the rows, such as pandas' index, need not hold for a piece."""
     return schema.with_metadata({k: v for k, v in (schema.metadata or {}).items() if k == b"huggingface"})
+
+
+def lost_index(schema: pa.Schema, rows: int) -> str | None:
+    """The name of pandas' index, if only the metadata has it, and it is not the numbers of these rows."""
+    with suppress(KeyError, TypeError, ValueError):
+        for index in json.loads((schema.metadata or {})[b"pandas"])["index_columns"]:
+            is_range = isinstance(index, dict) and index["name"] and index["name"] not in schema.names
+            if is_range and range(index["start"], index["stop"], index["step"]) != range(rows):
+                return str(index["name"])
+    return None
 
 
 def top_level(schema: pa.Schema, columns: Sequence[str]) -> list[str]:
