@@ -6,6 +6,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import medoid
@@ -15,6 +17,7 @@ from medoid.coordinator.jobs.saving import Saving
 from tests.support.annotating import entries
 from tests.support.bare_http import answered
 from tests.support.cluster import eventually
+from tests.support.importing import left_unfinished
 
 pytestmark = pytest.mark.simulated
 
@@ -237,6 +240,22 @@ def test_an_edit_that_an_update_has_not_seen_outranks_it(copies, world, monkeypa
     assert entries(copies.cluster, copies.unique)[100]["reviewer"] == "ada"
 
 
+def test_so_does_an_earlier_import_that_ends_beside_it(copies, world, monkeypatch, tmp_path):
+    copies.dedup(), copies.rows.delete([0, 1])
+    pq.write_table(
+        pa.table({"id": [100], "kept": [True], "reviewer": ["ada"]}), file := tmp_path / "a.parquet"
+    )
+    with left_unfinished():
+        copies.client.import_files(copies.unique, file)
+    reached, released = held(world, monkeypatch, Saving, "of_update")
+    job = copies.rows.submit_dedup(update=copies.unique)
+    eventually(lambda: reached)
+    assert copies.client.import_files(copies.unique, file).gave_way == 0
+    released.append(True), job.wait()
+    found = entries(copies.cluster, copies.unique)
+    assert (found[100]["reviewer"], found[101]["kept"]) == ("ada", True)
+
+
 def test_a_job_that_waits_for_an_update_is_checked_against_that(scene, world, monkeypatch):
     scene.rows.snapshot("v1"), scene.dedup(), scene.rows.delete(range(20))
     scene.client.collection(scene.unique).insert([39], kept=True, representative=39)
@@ -247,3 +266,11 @@ def test_a_job_that_waits_for_an_update_is_checked_against_that(scene, world, mo
         scene.rows.dedup(update=scene.unique), released.append(True)
         with pytest.raises(medoid.Conflict, match="no verdict on 20 of"):
             reading.result()
+
+
+def test_an_earlier_snapshot_stays_readable_once_the_judged_one_has_gone(scene):
+    scene.rows.snapshot("v1"), scene.rows.delete([39]), scene.dedup()
+    scene.rows.delete(range(30)), scene.rows.insert([39], VECTORS[[39]]), time.sleep(120)
+    assert scene.count("kept and id < 39", scene.unique, snapshot="v1") == 39
+    with pytest.raises(medoid.Conflict, match="no verdict on 1 of"):
+        scene.count("kept", scene.unique, snapshot="v1")

@@ -90,10 +90,28 @@ def test_given_points_are_neither_stale_nor_dropped(cluster):
     points.insert([1, 2], DATA[1:3], shelf=[9, 9])
     by_filter, by_list = points.select(5, given_where="shelf = 9"), points.select(5, given=[7])
     points.insert([2], DATA[2:3], shelf=[0])
-    with pytest.raises(BadRequest, match="passed that filter then"):
-        points.select(refresh=by_filter.job)
+    assert points.select(refresh=by_filter.job).given_points == 1
     assert points.select(refresh=by_filter.job, given_where="shelf = 9").given_points == 1
     assert points.select(refresh=by_list.job, given_where="shelf = 9").given_points == 2
+    assert points.select(refresh=by_filter).given_points == 1
+    both = points.select(5, given=[7], given_where="shelf = 9")
+    for earlier in both.job, both:
+        with pytest.raises(BadRequest, match="had --given, and"):
+            points.select(refresh=earlier, given_where="shelf = 9")
+        assert points.select(refresh=earlier, given=[7]).given_points == 2
+
+
+def test_a_named_snapshot_is_read_again_and_any_other_is_taken_anew(cluster):
+    points = filled(cluster, "followed")
+    (review := points.annotate("review")).insert(range(200), is_safe=True)
+    (evals := cluster.client().create_collection("evals", 32)).insert([0], DATA[-1:])
+    review.snapshot("approved"), evals.snapshot("old")
+    options = {"with_": "review@approved", "where": "is_safe", "avoid_threshold": 0.999}
+    fresh, pinned = (points.select(10, avoid_from=each, **options) for each in ("evals", "evals@old"))
+    review.insert(range(200, 400), is_safe=True), evals.insert(fresh.ids, DATA[fresh.ids])
+    for earlier in fresh.job, fresh:
+        assert (again := points.select(refresh=earlier)).points == 200 and not {*again.ids} & {*fresh.ids}
+    assert points.select(refresh=pinned.job).ids == pinned.ids
 
 
 def test_a_purge_reaches_the_earlier_picks_in_a_later_job(cluster, tmp_path):

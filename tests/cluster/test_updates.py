@@ -2,6 +2,7 @@
 
 import asyncio
 import pkgutil
+import shutil
 
 import numpy as np
 import pyarrow as pa
@@ -411,3 +412,30 @@ def test_a_new_row_meets_the_kept_copy_that_outranks_it_among_any_number(client,
     assert found["kept"].to_pylist() == (scores > 2 * (weeks - 1)).tolist()
     named = found["representative"].to_numpy()
     assert (named % 1000 == np.arange(100)).all() and (2 * (named // 1000) >= scores).all()
+
+
+def test_files_that_are_named_again_are_read_as_before(client, name, tmp_path):
+    weeks = Weeks(client, name)
+    for file in "test.parquet", "moved.parquet":
+        pq.write_table(pa.table({"key": range(7, 107), "vector": list(OTHERS)}), file)
+    cli(
+        "match",
+        name,
+        "--against",
+        "test.parquet",
+        "--id-column",
+        "key",
+        "--above",
+        0.9,
+        "--save-as",
+        weeks.saved,
+    )
+    before, update = weeks.matches(), ("match", name, "--update", weeks.saved, "--against")
+    assert (
+        cli_json(*update, "test.parquet")["points"]
+        == weeks.rows.match("moved.parquet", update=weeks.saved).points
+        == 0
+    )
+    shutil.rmtree(tmp_path / "state")  # as for another user
+    assert "had --id-column" in refusal(*update, "test.parquet")
+    assert (cli_json(*update, "test.parquet", "--id-column", "key")["points"], weeks.matches()) == (0, before)

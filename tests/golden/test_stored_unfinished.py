@@ -2,8 +2,10 @@
 
 import json
 
+import numpy as np
 import pytest
 
+import medoid
 from medoid.readers import known
 from tests.golden import folder, unfinished
 from tests.golden.unfinished import FOLDER, KNOWN, SCORES, SENT, STOPPED, UNSEALED
@@ -56,3 +58,14 @@ def test_its_backup_restores(start_cluster, tmp_path):
     folder.load_files(cluster, FOLDER)
     cluster.up().run("catalog", "restore", FOLDER / "backup.json")
     assert_whole(cluster, SENT, tmp_path)
+
+
+def test_its_verdicts_are_not_read_for_rows_that_come_later(start_cluster):
+    cluster = reopen(start_cluster(nodes=folder.NODES, coordinators=1), FOLDER, job_ttl=FOR_EVER)
+    photos, asked = cluster.client().collection("photos"), {"with_": "unique", "where": "kept"}
+    kept = photos.select(1, **asked).points
+    photos.insert([new := max(KNOWN) + 1], np.ones((1, photos.schema.dim), "f4"))
+    with pytest.raises(medoid.Conflict, match="no verdict on 1 of the rows"):
+        photos.select(1, **asked)
+    assert photos.select(1, with_="unique", where=f"kept and id < {new}").points == kept
+    assert photos.select(1, with_="unique", given_where="kept").given_points == kept

@@ -224,6 +224,8 @@ class Result(msgspec.Struct, kw_only=True):
     """The size and digest of each outside set's vectors, whatever their order and IDs."""
     given_where: str | None = None
     """The filter whose rows are among the `given` ones."""
+    given_list: bool | None = None
+    """With that filter: whether the job had a list of given points too. Release 0.7.0 did not say."""
     origins: dict[str, str] = {}
     """What the columns that its filters read were written as. That decides too, and no digest covers it."""
     seed: int

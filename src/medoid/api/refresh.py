@@ -6,10 +6,12 @@ from typing import Any
 import msgspec
 import numpy as np
 import pyarrow as pa
+from msgspec import UNSET
 
-from medoid.api.jobs import Result
+from medoid.api.collections import AUTOMATIC
+from medoid.api.jobs import Cited, Result
 from medoid.errors import BadRequest, TooLarge
-from medoid.jobs.request import MAX_K, OUTSIDE, SENT_ROWS
+from medoid.jobs.request import MAX_K, OUTSIDE, SENT_ROWS, spelled_option
 from medoid.jobs.score.summary import RESULT_COLUMNS
 from medoid.rows.ids import cast_ids
 from medoid.rows.schema import Schema
@@ -24,6 +26,11 @@ _OUTDATES = {
 }
 
 
+def followed(read: Cited) -> str:
+    """What a job that repeats another reads: a named snapshot again, and else the present."""
+    return read.collection + f"@{read.snapshot}" * (not read.snapshot.startswith(AUTOMATIC))
+
+
 def inherited(earlier: Result, anew: Mapping[str, Any]) -> dict[str, Any]:
     """The earlier job's options, but for its lists of IDs and for those that are given anew."""
     if not earlier.request.k:
@@ -36,22 +43,26 @@ def inherited(earlier: Result, anew: Mapping[str, Any]) -> dict[str, Any]:
     for role in (role for role in OUTSIDE if fields[role] == SENT_ROWS and role not in (*anew, *outdated)):
         raise list_is_gone(role, "a result does not hold those rows")
     fields |= {"refresh": earlier.job, "given_where": earlier.given_where}
-    fields["with_"] = [each.collection for each in earlier.reads if each.role == "with"] or None
+    fields["with_"] = [followed(each) for each in earlier.reads if each.role == "with"] or None
+    fields |= {each.role: followed(each) for each in earlier.reads if each.role in OUTSIDE}
     return {
         name: value
         for name, value in fields.items()
-        if value is not None and value is not msgspec.UNSET and name not in (*anew, *outdated)
+        if value is not None and value is not UNSET and name not in (*anew, *outdated)
     }
 
 
 def lists_to_inherit(earlier: Result, anew: Mapping[str, Any]) -> list[str]:
-    """The list "given" also has the rows of `given_where`, so that option replaces it too."""
-    replaced = {*anew, "given"} if earlier.given_where and "given_where" in anew else anew
-    return [name for name in earlier.lists if name not in replaced]
+    """The list "given" also has the rows of `given_where`, and may have had no others."""
+    is_filters = earlier.given_where and (
+        "given_where" in anew if earlier.given_list is None else not earlier.given_list
+    )
+    return [name for name in earlier.lists if name not in anew and not (name == "given" and is_filters)]
 
 
-def list_is_gone(name: str, why: str) -> BadRequest:
-    option = f"--{name.replace('_', '-')}" + " or --given-where" * (name == "given")
+def list_is_gone(name: str, why: str, earlier: Result | None = None) -> BadRequest:
+    is_unknown = name == "given" and earlier and earlier.given_where and earlier.given_list is None
+    option = spelled_option(name) + " or --given-where" * bool(is_unknown)
     return BadRequest(f"the earlier job had {option}, and {why}. Give that option again")
 
 

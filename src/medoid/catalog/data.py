@@ -1,5 +1,6 @@
 """The records of collections and their files. Each table's comment gives its key."""
 
+import re
 from itertools import starmap
 from typing import Any, ClassVar, Literal, Self
 
@@ -15,6 +16,8 @@ from medoid.catalog.tables import TABLES, InBackup, Stored, Table
 from medoid.errors import Conflict
 from medoid.rows.annotating import NEAREST, REPRESENTATIVE
 from medoid.rows.schema import ID, Origin, Schema
+
+_DIGEST = re.compile("[0-9a-f]{32}")
 
 
 class File(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
@@ -113,7 +116,7 @@ class Judged(msgspec.Struct, frozen=True, omit_defaults=True):
     earlier: tuple["Judged", ...] = ()
     """Those before updates, oldest first, as far as the annotation's snapshots still have them."""
     lent: tuple[Lent, ...] | None = None
-    """Release 0.7.0 kept none."""
+    """Release 0.7.0 kept none, and nor did its merges keep `epoch`."""
     is_thinned: bool = False
     """A purge has taken entries for naming its rows."""
 
@@ -190,6 +193,16 @@ class Collection(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def recipe(self) -> Recipe | None:
         return self.judged.recipe if self.judged else None
+
+    def judged_at(self, epoch: int) -> tuple[Judged, ...]:
+        """Up to release 0.6.0 a job noted no snapshot, and is known by its columns and its request."""
+        if self.judged:
+            return self.judged.all_at(epoch)
+        columns = self.schema.attributes.keys()
+        is_saved = self.annotates and self.imports and self.turn != 1 and _DIGEST.fullmatch(self.request_id)
+        if is_saved and "similarity" in columns and columns & {NEAREST, REPRESENTATIVE}:
+            return (Judged(snapshot="", epoch=0, are_picks=NEAREST not in columns),)
+        return ()
 
     @property
     def relatives(self) -> dict[str, Relative]:
@@ -377,6 +390,8 @@ class Import(msgspec.Struct, frozen=True, kw_only=True):
     job: str = ""
     """The job whose verdicts it saves. Its commit then creates the `draft`, or else records `judged`."""
     judged: Judged | UnsetType = UNSET
+    yields_to: tuple[int, ...] = ()
+    """For an update, the earlier imports whose entries it may not have seen, and so must not replace."""
     id_columns: list[str] | None = None
     left_out_columns: list[str] | None = None
     used: int = 0

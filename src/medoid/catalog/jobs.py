@@ -78,6 +78,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     token: str = ""
     """While it runs: the digest of the one that submitted it."""
     allow_unjudged: bool | msgspec.UnsetType = msgspec.UNSET
+    given_list: bool | None = None
+    """As in its result."""
     priority: Priority | msgspec.UnsetType = msgspec.UNSET
 
     @property

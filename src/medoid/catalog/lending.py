@@ -1,6 +1,7 @@
-"""The epochs at which saved verdicts have read other annotations. Updates compare the entries with those."""
+"""The epochs that saved verdicts rest on. Later rows and entries are compared with those."""
 
-from collections.abc import Callable
+import math
+from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
@@ -8,13 +9,23 @@ from medoid.catalog.data import COLLECTIONS, Collection, Judged
 from medoid.catalog.etcd import Etcd
 
 
+def _jobs_of(collection: Collection) -> tuple[Judged, ...]:
+    return (collection.judged, *collection.judged.earlier) if collection.judged else ()
+
+
 def _kept_by(collection: Collection, uid: str) -> set[int]:
-    jobs = (collection.judged, *collection.judged.earlier) if collection.judged else ()
-    return {each.epoch for job in jobs for each in job.lent or () if each.uid == uid and each.is_kept}
+    lent = (each for job in _jobs_of(collection) for each in job.lent or ())
+    return {each.epoch for each in lent if each.uid == uid and each.is_kept}
 
 
-async def kept_epochs(store: Etcd, uid: str) -> set[int]:
-    return {epoch for each in await COLLECTIONS.scan(store) for epoch in _kept_by(each.record, uid)}
+def kept_epochs(collections: Iterable[Collection], uid: str, snapshots: set[int]) -> set[int]:
+    """What merges keep of that collection, beside the epochs of its snapshots."""
+    kept, first = set[int](), min(snapshots, default=math.inf)
+    for each in collections:
+        kept |= _kept_by(each, uid)
+        if each.annotates and each.annotates.uid == uid:  # to tell which of an earlier one's rows were judged
+            kept |= {job.epoch for job in _jobs_of(each) if job.epoch > first}
+    return kept
 
 
 async def retire_epochs(store: Etcd, uid: str, loses_entries: Callable[[int], bool]) -> None:

@@ -115,14 +115,17 @@ def take_files(
 
 
 def _run(values: dict[str, Any]) -> None:
-    from medoid.client.options import IdFile
+    from medoid.client.options import IdFile, names_job
     from medoid.jobs.request import ID_LISTS, OUTSIDE
+    from medoid.readers.files import find_files
     from medoid.readers.id_files import list_files
 
     lists = [values["ids"]] if values.get("ids") else []
     lists += [path for name in ID_LISTS for path in values[name]]
     destinations = Destinations.take_from(values)
     destinations.spare(file for path in lists for file in list_files(path))
+    if (earlier := values.get("refresh")) and not names_job(earlier):
+        destinations.spare(file for found in find_files(earlier) for file in found.files)
     for name in ID_LISTS:
         values[name] = tuple(map(IdFile, values[name]))
     has_sets = any(values[role] is not None for role in OUTSIDE)

@@ -101,7 +101,7 @@ def _run(kind: str, values: dict[str, Any]) -> None:
     with RoundProgress("prepare  snapshot"):
         collection = Client().collection(name)
         if "against" in request and not paths and not collection.names_collection(request["against"]):
-            request["against"] = FilesToMatch.open(request["against"], reading)
+            request["against"] = collection.files_to_match(request["against"], reading, request.get("update"))
         elif reading:
             raise click.UsageError(f"--{next(iter(reading)).replace('_', '-')} applies only to files")
         elif kind == "match" and "against" not in request:

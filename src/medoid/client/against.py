@@ -7,10 +7,12 @@ from typing import Any, NamedTuple, cast
 
 import pyarrow as pa
 
+from medoid.api.collections import CollectionInfo
 from medoid.api.verdicts import digest_of_pieces
-from medoid.client.notes import Note
+from medoid.client.notes import NAMES_IDS, Note
 from medoid.client.options import FileOptions, file_options, in_memory, is_table, open_files
 from medoid.client.writers import PathLike
+from medoid.errors import BadRequest
 from medoid.jobs.match import against
 from medoid.readers import Source
 from medoid.rows.batches import from_arrays, from_table
@@ -40,6 +42,28 @@ class FilesToMatch(NamedTuple):
         return FilesToMatch(
             open_against(path, options), Note.of(path, file_options(cast(FileOptions, options)))
         )
+
+    @staticmethod
+    def reopen(path: PathLike, options: Mapping[str, Any], annotation: CollectionInfo) -> "FilesToMatch":
+        """As the annotation's job read its files. Other files may lack the columns that it named."""
+        if not (note := Note.kept_for(annotation)):
+            files = FilesToMatch.open(path, options)
+            was_named = (annotation.against_note or "").endswith(NAMES_IDS) and "id_column" not in options
+            if was_named and any(shard.columns for shard in files.source.files):
+                raise BadRequest(f"the job of {annotation.name!r} had --id-column, so give that option again")
+            return files
+        if note.is_of(path):
+            return FilesToMatch.open(path, {**note.options, **options})
+        earlier = {name: note.options[name] for name in _FOR_ANY_FILES if name in note.options}
+        while True:
+            try:
+                return FilesToMatch.open(path, {**earlier, **options})
+            except (NoIdColumn, NoVectors, OtherVectors) as error:
+                if (
+                    earlier.pop("id_column" if isinstance(error, NoIdColumn) else "vector_column", None)
+                    is None
+                ):
+                    raise
 
 
 def open_like_rows(path: PathLike, of_rows: Mapping[str, Any]) -> Source:

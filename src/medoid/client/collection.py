@@ -551,7 +551,7 @@ class Collection:
         if isinstance(against, str) and self.names_collection(against):
             return self._submit_verdicts(SubmitMatch, against=against, **options)
         if isinstance(against, str | os.PathLike):
-            against = FilesToMatch.open(against, {})
+            against = self.files_to_match(against, {}, options.get("update"))
         if isinstance(against, FilesToMatch):
             if annotation := options.get("save_as") or options.get("update"):
                 against.note.keep(self.info.uid, checked_name(annotation))
@@ -562,6 +562,13 @@ class Collection:
         pieces = list(in_even_pieces([rows_to_match(against, self.schema)]))
         job = self._submit_verdicts(SubmitMatch, against_pieces=len(pieces), **options)
         return self._with_pieces(job, {"against": pieces})
+
+    def files_to_match(self, path: Any, reading: Mapping[str, Any], update: str | None) -> FilesToMatch:
+        """An update reads them with the options of its annotation's job, unless others are given."""
+        if update is None:
+            return FilesToMatch.open(path, reading)
+        info = self._transport.call("GET", path_of("collections", checked_name(update)), CollectionInfo)
+        return FilesToMatch.reopen(path, reading, info)
 
     def files_matched(self, annotation: str) -> FilesToMatch | None:
         """Those of the match that saved the annotation, opened again, if this user named them."""

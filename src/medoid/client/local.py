@@ -262,7 +262,9 @@ class Points:
                 seconds=time.monotonic() - trace.began,
                 trace=trace.stages,
             )
-        table = reissued(table, given_where=all_of(plain(options.get("given_where"))))
+        given_where = all_of(plain(options.get("given_where")))
+        given_list = options.get("given") is not None if given_where else None
+        table = reissued(table, given_where=given_where, given_list=given_list)
         self._last = question, (result := Result.of_job(table))
         return result.announced()
 

@@ -16,10 +16,12 @@ from medoid.api.collections import CollectionInfo
 from medoid.client.writers import PathLike
 from medoid.readers.files import shown
 
+NAMES_IDS = "-ids"
+
 
 class Note(msgspec.Struct, frozen=True):
     name: str
-    """Random. It is all that the cluster learns."""
+    """Random, but for a mark if the user named the column of IDs. It is all that the cluster learns."""
     path: str
     options: dict[str, Any]
 
@@ -27,7 +29,11 @@ class Note(msgspec.Struct, frozen=True):
     def of(path: PathLike, options: dict[str, Any]) -> "Note":
         if "metadata" in options:
             options = options | {"metadata": list(map(_in_full, options["metadata"]))}
-        return Note(os.urandom(16).hex(), _in_full(os.fspath(path)), options)
+        name = os.urandom(16).hex() + NAMES_IDS * ("id_column" in options)
+        return Note(name, _in_full(os.fspath(path)), options)
+
+    def is_of(self, path: PathLike) -> bool:
+        return self.path == _in_full(os.fspath(path))
 
     def keep(self, parent_uid: str, annotation: str) -> None:
         """Unless it has credentials or there is no folder to write to. An update then asks for the files."""

@@ -186,7 +186,7 @@ def with_earlier(options: Mapping[str, Any]) -> tuple[dict[str, Any], Result | N
     del anew["refresh"]
     fields = inherited(earlier, anew) | anew
     for name in lists_to_inherit(earlier, anew):
-        raise list_is_gone(name, "a result does not hold its lists of IDs")
+        raise list_is_gone(name, "a result does not hold its lists of IDs", earlier)
     return fields, earlier
 
 

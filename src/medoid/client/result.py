@@ -1,9 +1,10 @@
 """What `select` and `score` return."""
 
+import io
 import logging
 import math
 from collections.abc import Iterable
-from typing import Any, Self
+from typing import Any, BinaryIO, Self
 
 import msgspec
 import pyarrow as pa
@@ -15,13 +16,25 @@ from medoid.api.results import json_values, list_size, read_result, reissued, to
 from medoid.client.pages import write_page
 from medoid.client.writers import PathLike, write_tables
 from medoid.errors import BadRequest
+from medoid.exporting.stores import is_remote
 from medoid.jobs.request import allotted_by, has_target
 from medoid.jobs.score.projection import MAP_PICKS
 from medoid.jobs.score.summary import Examples
+from medoid.readers.files import find_files, shown
 
 _PICKS = b"medoid.picks"
 _CHANGED = "was changed after medoid wrote it, so its figures no longer hold"
 _log = logging.getLogger(__name__)
+
+
+def _opened(path: PathLike) -> BinaryIO:
+    if not is_remote(path):
+        return open(local_path(path), "rb")
+    found = find_files(path)
+    if len(found) != 1 or found[0].is_folder:
+        raise BadRequest(f"{shown(path)} is not one file")
+    (file,) = found[0].files
+    return io.BytesIO(file.first(file.size))
 
 
 def _adds_up(result: jobs.Result) -> bool:
@@ -69,16 +82,16 @@ class Result(jobs.Result, dict=True):
         import pyarrow.parquet as pq
 
         try:
-            with open(local_path(path), "rb") as file:
+            with _opened(path) as file:
                 # A thread of Arrow's that frees Python's bytes during the exit aborts the process.
                 table = pq.ParquetFile(file, pre_buffer=False).read(use_threads=False)
         except (OSError, pa.ArrowException) as error:
             raise BadRequest(
-                f"cannot read {path} as Parquet: {getattr(error, 'strerror', None) or error}"
+                f"cannot read {shown(path)} as Parquet: {getattr(error, 'strerror', None) or error}"
             ) from None
         if jobs.RESULT_KEY not in (table.schema.metadata or {}):
             raise BadRequest(
-                f"{path} holds no result: it takes a file that --out wrote, not one saved again since"
+                f"{shown(path)} holds no result: it takes a file that --out wrote, not one saved again since"
             )
         try:
             result = cls.from_arrow(table)
@@ -86,7 +99,7 @@ class Result(jobs.Result, dict=True):
         except (BadRequest, ValueError, TypeError):
             whole = False
         if not whole:
-            raise BadRequest(f"{path} {_CHANGED}")
+            raise BadRequest(f"{shown(path)} {_CHANGED}")
         return result
 
     def announced(self) -> Self:

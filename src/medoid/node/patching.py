@@ -51,7 +51,11 @@ class Patching:
             if order.columns:
                 return None, Named.find(keys, own, order.columns, decode_table(self._bulk)).live
             old, new = keys.segments(own), keys.segments(staged)
-            rivals = find_rivals(old, new, span, order.turn, order.ahead) if old and new else None
+            rivals = (
+                find_rivals(old, new, span, order.turn, order.ahead + order.yields_to)
+                if old and new
+                else None
+            )
             if order.ahead or not order.ends:
                 return rivals, find_standing(new, span, rivals) if order.ahead else None
             ended, spared = find_ended(old, new, span, order.ends), np.frombuffer(self._bulk, np.uint64)

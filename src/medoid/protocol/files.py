@@ -305,6 +305,8 @@ class Patch(msgspec.Struct, frozen=True, kw_only=True):
     """The turns whose rows are deleted, unless the stage has their IDs or the bulk their hashes."""
     ahead: list[int] = []
     """If given, a later import of the table has finished. Its turns' rows stay, and no staged one does."""
+    yields_to: list[int] = []
+    """Earlier turns whose rows win too."""
     notes_epochs: bool = False
     """Whether copies note their first epochs. Release 0.7.0 would take those for an attribute."""
     columns: list[str] = []

@@ -302,7 +302,7 @@ class Snapshots:
             has_frame=bool(record.frame),
             owner=collection.owner,
             relatives=tuple(each_link(collection.relatives)),
-            all_judged=collection.judged.all_at(record.epoch) if collection.judged else (),
+            all_judged=collection.judged_at(record.epoch),
             recipe=collection.recipe,
             died=record.died,
         )

@@ -104,6 +104,8 @@ class Change:
     @staticmethod
     def for_reader(rows: Snapshot, annotation: Snapshot, judged: Judged, since: int) -> "Change":
         """Any annotation that the reader does not name is taken to be as it was."""
+        if judged.are_picks and not judged.snapshot:  # only its entries say which rows its job saw
+            return Change(rows, annotation, rows.epoch, Rule(wants_entries=True))
         if not (annotation.recipe and since):
             return Change(rows, annotation, since)
         return _change(rows, annotation, judged, annotation.recipe, annotation.recipe, since)

@@ -77,7 +77,7 @@ async def filled_in(data: Data, asked: Submit, team: str) -> tuple[Submit, Earli
         fields["allow_unjudged"] = True
     for name in lists_to_inherit(result, anew):
         if name == "given" and result.given_where:
-            raise list_is_gone(name, "its list has the rows that passed that filter then")
+            raise list_is_gone(name, "its list has the rows that passed --given-where then", result)
         if name not in record.attachments:
             raise list_is_gone(name, "a purge has erased its list")
         fields[name] = (await read(name)).column(0)

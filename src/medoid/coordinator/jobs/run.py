@@ -244,7 +244,8 @@ class Run:
         table, info = await self._patiently(self._compute), self._record.info
         self._picks = table.select([0])
         given_where = await self._patiently(lambda: self._requests.given_where(info))
-        table = reissued(table, given_where=given_where or None)  # it may be an earlier job's
+        # It may be an earlier job's.
+        table = reissued(table, given_where=given_where or None, given_list=self._record.given_list)
         if info.save_as:
             await self._patiently(lambda: self._save(table))
         return (

@@ -9,7 +9,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.api.collections import ImportInfo, Write
-from medoid.catalog.data import COLLECTIONS, SNAPSHOTS, Collection, Import, Judged, Lent, Recipe, Relative
+from medoid.catalog.data import COLLECTIONS, SNAPSHOTS, Collection, Import, Judged, Recipe, Relative
 from medoid.catalog.etcd import Compare, Op, permitted_by
 from medoid.catalog.jobs import JobRecord, snapshot_keys, still_running
 from medoid.catalog.layout import digest_of
@@ -159,9 +159,9 @@ async def _draft(data: Data, record: JobRecord, nearest: IdType | None, recipe: 
 async def _judged(data: Data, record: JobRecord, recipe: Recipe | None) -> Judged:
     """The job pins the epochs that it has read until its commit, and merges keep them from then on."""
     judged = Judged(record.info.snapshot, record.epoch, not record.info.options, recipe)
-    if not (recipe and await upgrade.is_finished(data.context, to=8)):
+    if not await upgrade.is_finished(data.context, to=8):
         return judged
-    return replace(judged, lent=tuple(Lent(uid, epoch, True) for uid, epoch in recipe.epochs.items()))
+    return replace(judged, lent=tuple(replace(each, is_kept=True) for each in judged.epochs_read))
 
 
 def _uid_of(record: JobRecord) -> str:

@@ -349,6 +349,7 @@ class Jobs:
             await self._executor.verdicts.require_judged(
                 team, snapshot, *await asyncio.to_thread(reads_of, asked, own)
             )
+        given_list = "given" in several if asked.given_where else None
         if isinstance(asked.given_where, str):
             several.setdefault("given", []).append(
                 await self._executor.ids(team, snapshot, asked.given_where)
@@ -413,6 +414,7 @@ class Jobs:
             epoch=snapshot.epoch,
             token=token,
             allow_unjudged=asked.allow_unjudged,
+            given_list=given_list,
             algorithm=ALGORITHM_VERSION,
             attachments=sizes,
             lists={name: digest for name, (_, digest) in lists.items()},

@@ -73,15 +73,15 @@ class SavedVerdicts:
         unchecked: set[str],
     ) -> int:
         """Of the rows that may pass `where`, whatever the `unchecked` columns hold. `names` are its own."""
-        since = await self._readable(rows, judged) if rows.epoch < judged.epoch else judged.epoch
+        since = await self._readable(rows, judged)
         change = await asyncio.to_thread(Change.for_reader, rows, annotation, judged, since)
-        if change.is_dedup and where and "kept" in map(names.get, columns_wanted_null(where)):
-            change = Change(rows, annotation, since)  # it asks for the very rows that lack a verdict
+        if where and "kept" in map(names.get, columns_wanted_null(where)):
+            change = Change(rows, annotation, change.since)  # it asks for the very rows that lack a verdict
         is_edited = judged.is_thinned or (change.is_dedup and annotation.epoch != judged.since)
         if rows.epoch == judged.epoch and not (is_edited or change.rule.sees_more):
             return 0
-        if not (is_edited or change.is_dedup or change.rule.sees_more):
-            change = Change(rows, annotation, since)
+        if not (change.is_dedup or change.rule.sees_more or change.rule.wants_entries):
+            change = Change(rows, annotation, change.since)  # which spares reading the filter's columns
         others = {name: name for name in ("id", *rows.schema.attributes) if name not in unchecked}
         request = Request(where=where and await asyncio.to_thread(conditions_on, where, others))
         options = {RULE: msgspec.to_builtins(change.rule), COUNTS: True} | (
@@ -101,6 +101,8 @@ class SavedVerdicts:
 
         A row that was live both before the judged epoch and then was live in between.
         """
+        if snapshot.epoch >= judged.epoch or judged.lent is not None:
+            return judged.epoch
         epochs = [each.record.epoch for each in await self._snapshots.stored(snapshot.uid)]
         return min((each for each in epochs if each >= judged.epoch), default=EVERY_EPOCH)
 
@@ -108,6 +110,12 @@ class SavedVerdicts:
 def _refusal(annotation: Snapshot, collection: str, judged: Judged, count: int) -> Conflict:
     name, again = annotation.collection, "Run that job again with --save-as"
     causes = "are new or have been replaced"
+    if not judged.snapshot:
+        return Conflict(
+            f"annotation {name!r} may have no verdict on {count:,} of the rows: it was saved before release "
+            f"0.7.0, and does not say which rows its job judged. {again}, leave those rows out with "
+            "--where, or add --allow-unjudged"
+        )
     if recipe := annotation.recipe:
         again = f"Run `medoid {recipe.kind} {collection} --update {name}`"
         others = ["have lost their representative"] * (recipe.kind == "dedup")

@@ -10,15 +10,15 @@ import msgspec
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from medoid.api.collections import AUTOMATIC
 from medoid.api.jobs import Cited, JobInfo
+from medoid.api.refresh import followed
 from medoid.api.verdicts import SubmitMatch, SubmitVerdicts
 from medoid.catalog.data import IMPORTS, Collection, Import, Judged, Recipe
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.jobs import JobRecord
 from medoid.catalog.tables import Stored
 from medoid.coordinator import upgrade
-from medoid.coordinator.data.imports.stages import updated_meanwhile
+from medoid.coordinator.data.imports.stages import id_in, updated_meanwhile
 from medoid.coordinator.data.imports.turns import Submitted
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
@@ -60,12 +60,7 @@ def recipe_of(record: JobRecord, snapshot: Snapshot, where: str | None, against_
 
 
 def _followed(info: JobInfo, role: str) -> list[str]:
-    """A named snapshot is read again. In place of an automatic one, the present is."""
-    return [
-        each.collection + f"@{each.snapshot}" * (not each.snapshot.startswith(AUTOMATIC))
-        for each in info.reads or ()
-        if each.role == role
-    ]
+    return [followed(each) for each in info.reads or () if each.role == role]
 
 
 async def annotation_of(data: Data, asked: SubmitVerdicts | None, team: str) -> Collection | None:
@@ -144,10 +139,13 @@ async def in_turn(
     turns, sent = data.imports.turns, sent._replace(transfer=sent.transfer or secrets.token_hex(8))
     turn = (await turns.take(annotation.name, annotation.uid, team, submitted=sent)).import_id
     try:
-        taken = await IMPORTS.get(data.context.etcd, f"{annotation.uid}/{turn}")
+        unfinished = await IMPORTS.scan(data.context.etcd, annotation.uid + "/")
+        taken = next((each for each in unfinished if id_in(each) == turn), None)
         if not taken or taken.record.number < annotation.turn:  # an earlier copy of the request took it
             raise Stale(f"{annotation.name!r} has been written since this request was sent")
-        yield taken
+        of_users = (each.record.number for each in unfinished if not each.record.job)
+        earlier = tuple(each for each in of_users if each < taken.record.number)
+        yield replace(taken, record=replace(taken.record, yields_to=earlier))
     finally:
         with contextlib.suppress(Unavailable):  # then it expires
             await turns.give_back(annotation.name, turn)

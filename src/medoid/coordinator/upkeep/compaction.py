@@ -19,6 +19,7 @@ from medoid.catalog.layout import Layout, Pruned, Segment, Tablet
 from medoid.catalog.lending import kept_epochs
 from medoid.catalog.losses import ROWS_GONE
 from medoid.catalog.purges import PURGES
+from medoid.catalog.tables import Mirror
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas.files import Replicas
@@ -73,6 +74,7 @@ class Compaction:
     ) -> None:
         self._survey = survey
         self._snapshots = snapshots
+        self._collections = Mirror(context.etcd, COLLECTIONS)
         self._context = context
         self._clock = clock
         self._replicas = replicas
@@ -155,9 +157,8 @@ class Compaction:
             # Read after the head: any snapshot that is made later has the head's epoch or a later one.
             kept = {stored.record.epoch for stored in await self._snapshots.stored(uid)}
             # After the snapshots, since a job pins one until its verdicts name the epoch.
-            epochs = sorted(
-                kept | await kept_epochs(self._context.etcd, uid) if collection.annotates else kept
-            )
+            collections = (stored.record for stored in await self._collections.refresh())
+            epochs = sorted(kept | kept_epochs(collections, uid, kept))
         written = [(file.holders, file.size) for _, file in self._unsurveyed]
 
         def room_in(layout: Layout) -> Callable[[], DiskRoom]:

@@ -179,6 +179,7 @@ class Commits:
                     follows.ends,
                     ahead=follows.ahead,
                     spared=spared,
+                    yields_to=running.yields_to,
                 )
             patches, lease = graft.patches if graft else [], await self._lease()
             ended = sum(each.ended for each in patches)

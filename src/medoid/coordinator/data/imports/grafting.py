@@ -102,8 +102,9 @@ class Grafter:
         bulk: Sequence[Bytes] = (),
         ahead: Sequence[int] = (),
         spared: np.ndarray | None = None,
+        yields_to: Sequence[int] = (),
     ) -> Graft:
-        """`ends` and `ahead` are as in `Patch`, and `spared` has the sorted hashes that `ends` leaves.
+        """The lists of turns are as in `Patch`, and `spared` has the sorted hashes that `ends` leaves.
 
         With `columns`, the rows are deleted that have one of the `bulk`'s IDs there. The turn is then 0.
         """
@@ -141,6 +142,7 @@ class Grafter:
                     turn=turn,
                     ends=list(ends),
                     ahead=list(ahead),
+                    yields_to=list(yields_to),
                     notes_epochs=notes_epochs,
                     columns=list(columns),
                     epoch=epoch,

@@ -242,7 +242,10 @@ class Imports:
 
         async def in_own_turn(stored: Stored[Collection], held: Stored[Import]) -> str | None:
             stages.refuse_lost(stored.record, held)
-            turn = {name: getattr(held.record, name) for name in ("number", "tag", "used", "after_purges")}
+            turn = {
+                name: getattr(held.record, name)
+                for name in ("number", "tag", "used", "after_purges", "yields_to")
+            }
             own = replace(record, stage=stages.stage_name(stored.record, id_in(held)), **turn)
             when = [COLLECTIONS.unchanged(stored), IMPORTS.unchanged(held), *still_running]
             ops = [IMPORTS.put(held.key, own), *await self._new_stage(stored.record, own)]
