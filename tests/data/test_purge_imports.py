@@ -59,7 +59,7 @@ async def test_a_purge_that_an_import_overtakes_starts_again_and_bars_it(cluster
     async with coordinator(cluster) as data:
         stored, ids = await data.collections.get(points.name), pa.array([7])
 
-        async def delete(along):
+        async def delete(along, _):
             begun.append(await asyncio.to_thread(begin, points) if not begun else None)
             ticket = Write(ticket=await data.clock.now())
             await data.intake.write(stored, ticket, IdsToDelete(ids), 0, "", along=along)

@@ -137,6 +137,8 @@ class Bar(msgspec.Struct, frozen=True):
     """Imports that began after the purge, but before that of an earlier job."""
     table: str = ""
     """If given, it binds only the imports of the table with this key, or of EVERY_TABLE."""
+    reserved_for: str = ""
+    """If given, the collection had yet to be created, and it holds only if this team has done that."""
 
     @property
     def least_format(self) -> int:

@@ -263,7 +263,9 @@ class _Handlers:
         ids, body = await asyncio.to_thread(_ids_to_delete, call.body.ids, collection.schema)
         digest = xxh3_64_hexdigest(body)
 
-        async def write(digest: str, along: Along | None = None, purge: str | UnsetType = UNSET) -> int:
+        async def write(
+            digest: str, along: Along | None = None, checked_for: float = 0, purge: str | UnsetType = UNSET
+        ) -> int:
             if isinstance(found, Collection):  # which has no rows to delete
                 receipt = Receipt(rows=len(ids), repeated=0, body=digest, purge=purge)
                 await self._data.intake.commit_without_rows(found, call.query, receipt, *along or ([], []))
@@ -274,7 +276,7 @@ class _Handlers:
                 along or ([], []),
                 during=call.body.during,
                 seen=seen_by(call),
-                upload=call.request[UPLOAD_SECONDS],
+                upload=call.request[UPLOAD_SECONDS] + checked_for,  # its turn must last for another check
                 purge=purge,
             )
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import secrets
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 
 import numpy as np
@@ -34,7 +35,7 @@ from medoid.catalog.purges import (
 from medoid.catalog.rolls import ASK_AGAIN, MISSED
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.cache import Cache
-from medoid.coordinator.data.imports.bars import barring, check_purge
+from medoid.coordinator.data.imports.bars import barring, barring_reserved, check_purge
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
 from medoid.coordinator.data.writes.yielding import STARTING, CheckOutdated
@@ -137,15 +138,16 @@ class Purges:
         collection: Collection,
         purge: str,
         ids: pa.Array,
-        delete: Callable[[Along], Awaitable[object]],
+        delete: Callable[[Along, float], Awaitable[object]],
         list_sizes: Sequence[int] = (),
     ) -> None:
-        """It keeps its place while it checks again."""
+        """It keeps its place while it checks again. `delete` also gets the seconds that the check took."""
         async with self._place(collection, f"{collection.uid}/{purge}"):
             for left in reversed(range(_MOST_CHECKS)):
+                began = time.monotonic()
                 with contextlib.suppress(*(CheckOutdated,) if left else ()):
                     async with self.starting(collection, purge, ids, list_sizes) as along:
-                        await delete(along)
+                        await delete(along, time.monotonic() - began)
                         break
         if stored := await PURGES.get(self._etcd, f"{collection.uid}/{purge}"):
             await erase_reports(self._etcd, stored)
@@ -183,10 +185,11 @@ class Purges:
         self, collection: Collection, key: str, wanted: pa.Table
     ) -> AsyncIterator[Along]:
         """What a purge's transaction must do so that no import undoes it."""
-        async with (
-            self._place(collection, key) as still_claimed,
-            barring(self._etcd, self._blobs, collection, key, wanted[ID]) as (none_since, bar),
-        ):
+        if await COLLECTIONS.get(self._etcd, collection.name):
+            barred = barring(self._etcd, self._blobs, collection, key, wanted[ID])
+        else:
+            barred = barring_reserved(self._etcd, self._blobs, collection, key.partition("/")[2], wanted[ID])
+        async with self._place(collection, key) as still_claimed, barred as (none_since, bar):
             await check_purge(self._etcd, collection, len(wanted))
             yield [still_claimed, *none_since], bar
 
@@ -201,7 +204,7 @@ class Purges:
             formers.pop(purge.successor, None)
         formers = dict(list(formers.items())[-_MOST_FORMERS:])  # the oldest backups are released first
         now = await self._etcd.txn((), [TIME.read("")])
-        asked = (time.record.now, now.revision) if (time := TIME.one(now.reads[0])) else None
+        asked = (clock.record.now, now.revision) if (clock := TIME.one(now.reads[0])) else None
         return replace(purge, formers=list(formers), asked=asked), formers
 
     async def labels(self) -> list[Label]:

@@ -116,16 +116,15 @@ class Expiry:
                     yield etcd.only_if([BLOBS.unchanged(blob)], [BLOBS.delete(blob.key)])
 
     async def _bars(self, stock: Stock) -> AsyncIterator[etcd.Op]:
-        bars, oldest = await BARS.scan(self._etcd), dict[str, int]()
+        bars, turns = await BARS.scan(self._etcd), defaultdict[str, list[int]](list)
         for each in await IMPORTS.scan(self._etcd) if bars else ():
-            uid, number = each.key.partition("/")[0], each.record.number
-            oldest[uid] = min(number, oldest.get(uid, number))
+            turns[each.key.partition("/")[0]].append(each.record.number)
         tables = defaultdict[str, list[tuple[str, int]]](list)  # after the imports, which become them
         for table in await IMPORTED_TABLES.scan(self._etcd) if bars else ():
             tables[table.key.partition("/")[0]].append((table.record.key, table.record.cleared))
         for bar in bars:
             uid = bar.key.partition("/")[0]
-            binds = uid in oldest and bar.record.binds(oldest[uid])
+            binds = any(map(bar.record.binds, turns[uid]))
             if not (binds or any(bar.record.binds_table(*each) for each in tables[uid])):
                 ops = [BARS.delete(bar.key), BLOBS.delete(BAR_FILES + bar.key)]
                 yield etcd.only_if([BARS.unchanged(bar)], ops)

@@ -7,14 +7,23 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
 import pyarrow as pa
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from medoid.catalog import reruns
-from medoid.catalog.data import BLOBS, COLLECTIONS, IMPORTED_TABLES, IMPORTS, Collection, Import, forgetting
+from medoid.catalog.data import (
+    BLOBS,
+    COLLECTIONS,
+    IMPORTED_TABLES,
+    IMPORTS,
+    RESERVED,
+    Collection,
+    Import,
+    forgetting,
+)
 from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.layout import digest_of
 from medoid.catalog.links import links_of
@@ -28,6 +37,7 @@ from medoid.coordinator.data.replicas.files import Replicas
 from medoid.errors import Conflict, Unavailable
 from medoid.rows.annotating import spellings
 from medoid.rows.ids import spelled_alike
+from medoid.rows.placement import DEFAULT_PLACEMENT_KEY
 from medoid.rows.schema import ID, IdType
 from medoid.storage.barred import DIGEST_BYTES, Ids, digests_of, may_bar
 from medoid.storage.preparing import Shape
@@ -97,6 +107,28 @@ async def barring(
         return
     async with _bar(blobs, collection, key, ids, Bar(max(turns), len(ids))) as (in_time, ops):
         yield [*none_since, *in_time], ops
+
+
+@contextlib.asynccontextmanager
+async def barring_reserved(
+    store: Etcd, blobs: Blobs, stand_in: Collection, purge: str, ids: Ids
+) -> AsyncIterator[tuple[list[Compare], list[Op]]]:
+    """The same for a purge of a name that no collection has, in which imports may have taken turns."""
+    if not (reserved := await RESERVED.get(store, stand_in.name)):
+        yield [RESERVED.absent(stand_in.name)], []
+        return
+    uid, last = reserved.record.uid, reserved.record.turn
+    await check_purge(store, replace(stand_in, uid=uid), len(ids))
+
+    def of_either_type() -> bytes:
+        return b"".join(
+            digests_of(spelled_alike(ids, each), DEFAULT_PLACEMENT_KEY) for each in get_args(IdType)
+        )
+
+    key, digests = f"{uid}/{purge}", await asyncio.to_thread(of_either_type)
+    async with blobs.staged({BAR_FILES + key: digests}, BAR_KIND) as (in_time, named):
+        bar = Bar(last, len(ids), reserved_for=stand_in.owner)
+        yield [RESERVED.unchanged(reserved), *in_time], [BARS.put(key, bar), *named]
 
 
 async def bar_from_tables(
@@ -203,6 +235,11 @@ class Bars:
             if each.record.binds(running.record.number)
             or (table and each.record.binds_table(table.record.key, table.record.cleared))
         }
+        binding = {key: bar for key, bar in binding.items() if bar.reserved_for in ("", collection.owner)}
+        is_foreseen = collection.placement_key == DEFAULT_PLACEMENT_KEY
+        if not is_foreseen and any(bar.reserved_for for bar in binding.values()):
+            why = "IDs were purged before it created a collection with a placement key of its own"
+            raise cannot_resume(collection.name, id_in(running), why)
         if aims := {key: bar.if_linked_to for key, bar in binding.items() if bar.if_linked_to}:
             now = await COLLECTIONS.get(self._etcd, collection.name)  # the caller's may predate the link
             links = [each for each in links_of(now.record) if not each.until] if now else []

@@ -367,6 +367,8 @@ class Intake:
                         break
             await self._check_guard(write, once)
             if along[0] and not (await self._etcd.txn(along[0], ())).succeeded:
+                if once.purge and file:  # in its turn no import starts, which would outdate each check
+                    await self.overtaking.await_turn(uid, once.mark(prepared.id_set, receipt.body))
                 raise CheckOutdated("the write was not made: what it was checked against has changed")
             if write.ticket is None and write.import_id is None and not (moved or has_waited or barred):
                 break
