@@ -30,4 +30,6 @@ condition that means nothing. `--allow-unjudged` follows the other `--allow` opt
 
 ## What it does not cover
 
+Most of this was closed later: see [one rule](what-has-changed.md).
+
 Rows that the job's own filter left out are not counted, since `dedup --where F` and then `--where kept` is ordinary use. An annotation that 0.6.0 saved has no epoch, and nothing stored tells it once the job has expired. A file of verdicts that is imported is plain data. A dropped row whose representative has since been deleted was judged, and is not counted.
