@@ -1,6 +1,7 @@
 """A purge takes just those versions of an annotation's entries that came before it and name its rows."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pyarrow as pa
@@ -10,6 +11,7 @@ from medoid.api.collections import BeginImport
 from medoid.catalog.data import HEADS
 from medoid.catalog.purges import PURGES
 from medoid.coordinator import upgrade
+from medoid.coordinator.data.writes.overtaking import Overtaking
 from medoid.coordinator.purge.entries import Entries
 from medoid.errors import NotFound
 from medoid.node.naming import Named
@@ -49,12 +51,18 @@ def staged(annotation, entries):
     return lambda: annotation.finish_import(import_id)
 
 
-def test_an_entry_that_is_corrected_after_the_search_stays(steward, rows, notes, monkeypatch):
-    async def correct_first(*arguments, follow=Entries._follow):
-        await asyncio.to_thread(notes.insert, [1], representative=[5])
+def after_the_search(monkeypatch, write):
+    async def write_first(*arguments, follow=Entries._follow):
+        await asyncio.to_thread(write)
         return await follow(*arguments)
 
-    monkeypatch.setattr(Entries, "_follow", correct_first)
+    monkeypatch.setattr(Entries, "_follow", write_first)
+    # The test's steward answers no calls, so it must not become the write leader.
+    monkeypatch.setattr(Overtaking, "outdate_requests", AsyncMock())
+
+
+def test_an_entry_that_is_corrected_after_the_search_stays(steward, rows, notes, monkeypatch):
+    after_the_search(monkeypatch, lambda: notes.insert([1], representative=[5]))
     begin_purge(rows, [0])
     steward.until()
     assert column(notes, HEAD) == {1: 5, 3: 3}
@@ -133,12 +141,7 @@ def test_an_update_keeps_the_new_verdicts_on_a_purged_rows_matches(client, stewa
     vectors = np.eye(1, 8) + np.array([[0], [0.1]])
     (tests := client.create_collection(f"{rows.name}-test", 8, id_type="string")).insert(["a", "b"], vectors)
     rows.match(tests.name, above=0.5, save_as=(leaks := f"{rows.name}-leaks"))
-
-    async def update_first(*arguments, follow=Entries._follow):
-        await asyncio.to_thread(rows.match, update=leaks)
-        return await follow(*arguments)
-
-    monkeypatch.setattr(Entries, "_follow", update_first)
+    after_the_search(monkeypatch, lambda: rows.match(update=leaks))
     begin_purge(tests, ["a"])
     steward.until()
     assert column(client.collection(leaks), "nearest") == {0: "b"}
