@@ -66,3 +66,12 @@ def test_a_target_that_is_like_its_candidates_needs_no_search_for_hubs():
     result = points.select(600, represent="t", candidates="@rest", merge_capacity=5000)
     assert 0.32 < result.value / 30_000 < 0.56
     assert "half of greedy is safe" in next(stage.reason for stage in result.trace if stage.name == "leaf")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/short-cuts.md")
+def test_a_job_of_any_size_finds_hubs_beside_given_points():
+    instance, (partitions, routing) = short_cuts.INSTANCES["stars"](), short_cuts.ROUTES["hash"]
+    points = instance.points(partitions, 2)
+    with tuned(TREE, most_products=0):
+        result = points.select(instance.k, **instance.options, **routing)
+    assert sum(result.gains) >= 0.8 * sum(points.score(range(instance.k), **instance.options).gains)

@@ -46,7 +46,7 @@ class Costs:
         row = (2 * self.stored + 6) * self.dim + _GRAPH_BYTES  # a filter copies the share
         memory = _BASE_MEMORY + rows * row + self._given_memory
         greedy = min(k, 32_000) ** 0.5 * 2e-8  # as the pairs that it compares for each row
-        return memory, rows * (1e-6 + greedy + self.given_rows * 1e-10) * self._width + 0.004
+        return memory, rows * (1e-6 + greedy + self.given_rows * 3e-10) * self._width + 0.004
 
     def lean_leaf(self, rows: int) -> int:
         """The bytes of one that holds its share once and as int8 codes, and sends few of its rows."""

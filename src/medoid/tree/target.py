@@ -157,8 +157,8 @@ def leaf_picks(
         if evidence.is_safe or not opening.left:
             return picks
         effort = scaled.effort(len(codes) * TUNING.leaf_pairs[1])
-        # Unserved rows have so many edges that the search would keep too few of them to show a hub.
-        served_by = finalist if demand is opening else finalist[:0]
+        # With no threshold, unserved rows have so many edges that too few would be kept to show a hub.
+        served_by = finalist if demand is opening and scaled.objective.smooth else finalist[:0]
         found = possible_hubs(codes, demand, served_by, evidence.hubs(opening.left, leaves), effort)
         return np.union1d(picks, found[: max(each, 2 * evidence.places)])
 
