@@ -146,3 +146,29 @@ def test_a_plain_folder_must_keep_its_files(vanishing, gone):
     vanishing.append(gone)
     with pytest.raises(BadRequest, match=gone):
         read("d")
+
+
+@each_kind
+def test_rows_without_ids_are_numbered_as_the_library_reads_them(kind):
+    def rows(ids):
+        return points(ids).rename_columns({"id": "n"})
+
+    table = kind("t", rows(range(5)))
+    for first in 5, 10, 15:
+        table.append(rows(range(first, first + 5)))
+    table.delete("n = 7")
+    own = (table.open().to_pyarrow_table() if kind is Delta else table.read())["n"].to_pylist()
+    for given in "t", table.open():
+        found = read(given)
+        assert (found[ID].to_pylist(), found["n"].to_pylist()) == (list(range(19)), own)
+    result = medoid.select(table.open(), 19, columns=["n"])
+    assert [own[each] for each in result.ids] == list(result.columns["n"])
+
+
+@each_kind
+def test_an_object_with_two_rows_for_an_id_is_refused(kind):
+    (table := kind("t", points(range(9), label=["cat"] * 9))).append(points([1], label=["cat"]))
+    assert len(medoid.Points(table.open())) == 9
+    table.append(points([2], label=["dog"]))
+    with pytest.raises(BadRequest, match="a table's rows have no order"):
+        medoid.Points(table.open())

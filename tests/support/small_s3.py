@@ -9,6 +9,9 @@ from pathlib import Path
 from unittest import mock
 from urllib.parse import parse_qsl, quote, unquote, urlsplit
 
+import pyarrow.fs
+import pytest
+
 CUT = "cut"
 
 
@@ -102,3 +105,22 @@ def small_s3():
         finally:
             s3fs.S3FileSystem.clear_instance_cache()
             bucket.shutdown()
+
+
+def _arrows(bucket):
+    once = pyarrow.fs.AwsStandardS3RetryStrategy(max_attempts=1)
+    keys = {"access_key": "dummy", "secret_key": "dummy", "region": "us-east-1"}
+    return pyarrow.fs.S3FileSystem(endpoint_override=bucket.url, retry_strategy=once, **keys)
+
+
+def _fsspecs(bucket):
+    import s3fs
+
+    once = {"retries": {"total_max_attempts": 1}}
+    keys = {"key": "dummy", "secret": "dummy"}
+    store = s3fs.S3FileSystem(endpoint_url=bucket.url, config_kwargs=once, skip_instance_cache=True, **keys)
+    store.retries = 1
+    return store
+
+
+each_client = pytest.mark.parametrize("client_of", [_arrows, _fsspecs], ids=["arrow", "s3fs"])

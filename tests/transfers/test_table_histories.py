@@ -1,13 +1,18 @@
 """Whatever a table's past has left in it, the nodes read what a client reads, or leave it to the client."""
 
+import json
+import os
 import tarfile
 from pathlib import Path
 
+import pyarrow.parquet as pq
 import pytest
 
+from medoid.api.tables import TableInfo
 from medoid.errors import BadRequest
+from medoid.readers import planning
 from tests.support.importing import by_either, column
-from tests.support.lake import Lance, points
+from tests.support.lake import Delta, Iceberg, Lance, each_kind, points
 
 pytestmark = pytest.mark.simulated
 
@@ -46,3 +51,59 @@ def test_a_tag_of_digits_is_not_taken_for_a_version(client, name, shared, read_b
     with pytest.raises(BadRequest, match="both a version and a tag"):
         client.import_files(name, table.path, table_version="1", read_by=read_by)
     assert client.import_files(name, table.open().checkout_version(1), read_by=read_by).deleted == 1
+
+
+@each_kind
+def test_an_insert_of_a_table_with_two_rows_for_an_id_is_refused(client, name, shared, kind):
+    (table := kind(shared / "t", points(range(9)))).append(points([2], 1))
+    with pytest.raises(BadRequest, match="a table's rows have no order"):
+        client.create_collection(name, dim=8).insert(table.open())
+    assert client.collection(name).snapshot().rows == 0
+
+
+def _written_again(table, v):
+    """All its rows, in a file that always has the same name and size."""
+    if isinstance(table, Lance):
+        (own,) = table.library.fragment.write_fragments(points(range(9), v), table.path)
+        file = Path(table.path, "data", own.files[0].path).rename(Path(table.path, "data/part-0.lance"))
+        facts = own.to_json()
+        facts["files"][0]["path"] = file.name
+        fragment = type(own).from_json(json.dumps(facts))
+        change = table.library.LanceOperation.Overwrite(table.open().schema, [fragment])
+        table.library.LanceDataset.commit(table.path, change)
+    else:
+        table.delete("id >= 0")
+        file = Path(table.path, "part-0.parquet")
+        pq.write_table(points(range(9), v), file, compression=None, use_dictionary=False)
+    if isinstance(table, Iceberg):
+        table.open().add_files([str(file)])
+    if isinstance(table, Delta):
+        facts = {"path": file.name, "size": file.stat().st_size, "modificationTime": v, "stats": None}
+        table.commit({"add": table.first_add() | facts})
+    os.utime(file, (v, v))
+    return file.stat().st_size
+
+
+@each_kind
+@by_either
+def test_a_file_that_was_added_again_is_not_known(client, name, shared, kind, read_by):
+    table, sizes = kind(shared / "t", points([0])), set()
+    for v in 1, 2:
+        sizes.add(_written_again(table, v))
+        client.import_files(name, table.path, skip_known=True, read_by=read_by)
+        assert column(client.collection(name)) == dict.fromkeys(range(9), v)
+    table.append(points([9], 2))
+    done = client.import_files(name, table.open(), skip_known=True)
+    assert (len(sizes), done.known_files, done.rows) == (1, 1, 1)
+
+
+@each_kind
+def test_a_table_that_release_0_7_followed_is_still_known(client, name, shared, kind, monkeypatch):
+    table = kind(shared / "t", points(range(9)))
+    with monkeypatch.context() as patched:
+        patched.setattr(planning, "TableInfo", lambda written, count, **own: TableInfo(**own))
+        client.import_files(name, table.path, read_by="client")
+    client.collection(name).insert(points([0], 7))
+    table.append(points([9]))
+    assert client.import_files(name, table.path, skip_known=True).rows == 1
+    assert column(client.collection(name))[0] == 7

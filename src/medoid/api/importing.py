@@ -80,10 +80,12 @@ def lacks_rows(counted: int, sent: int) -> Conflict:
     )
 
 
-def no_order(loss: str) -> BadRequest:
+def no_order(
+    loss: str, advice: str = "add --as-given to let the file that was written last win"
+) -> BadRequest:
     return BadRequest(
         f"{loss} to others with the same IDs and other values, and a table's rows have no order. "
-        "Remove the repeats, or add --as-given to let the file that was written last win"
+        f"Remove the repeats, or {advice}"
     )
 
 

@@ -41,6 +41,8 @@ class TableInfo(msgspec.Struct, frozen=True, kw_only=True):
     """Those of its last imports. A row is the table's for as long as one of them last wrote it."""
     count: int = 0
     """Of those pieces. Release 0.7.0 did not say."""
+    written: _Word = ""
+    """A digest of when each was added, as a file's name may be used again. Release 0.7.0 did not say."""
     id_column: str = ""
     """Empty if release 0.7.0 has left that open."""
 

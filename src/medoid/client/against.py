@@ -10,11 +10,12 @@ import pyarrow as pa
 from medoid.api.collections import CollectionInfo
 from medoid.api.verdicts import digest_of_pieces
 from medoid.client.notes import NAMES_IDS, Note
-from medoid.client.options import FileOptions, file_options, in_memory, is_table, open_files
+from medoid.client.options import FileOptions, file_options, is_table, open_files
 from medoid.client.writers import PathLike
 from medoid.errors import BadRequest
 from medoid.jobs.match import against
 from medoid.readers import Source
+from medoid.readers.in_memory import in_memory
 from medoid.rows.batches import from_arrays, from_table
 from medoid.rows.columns import NoIdColumn
 from medoid.rows.ipc import encode_parts

@@ -53,7 +53,6 @@ from medoid.client.options import (
     VerdictJobOptions,
     as_ids,
     check_names,
-    in_memory,
     is_table,
     plain,
     scalars_only,
@@ -71,6 +70,7 @@ from medoid.jobs.request import OUTSIDE
 from medoid.pool import Pool
 from medoid.readers import read_ids
 from medoid.readers.files import shown
+from medoid.readers.in_memory import in_memory, refuse_repeated_ids
 from medoid.rows.attributes import attributes_of, decoded, merge_attributes
 from medoid.rows.batches import entries_from_arrays, from_arrays, from_table
 from medoid.rows.checks import check_rows
@@ -176,7 +176,7 @@ class Collection:
         if decimals - self.schema.attributes.keys():  # they go as floats, unless the attribute has integers
             self.refresh()
         checked_by = self.schema
-        rows = check_rows(batch, checked_by)
+        refuse_repeated_ids(ids, rows := check_rows(batch, checked_by))
         if len(in_pieces(rows)) == 1:  # the cluster checks it again, as a whole
             self._insert_piece(rows)
             return len(rows)

@@ -26,7 +26,6 @@ from medoid.client.options import (
     Options,
     check_names,
     file_options,
-    in_memory,
     is_table,
     open_files,
     plain,
@@ -54,6 +53,7 @@ from medoid.jobs.tasks import Job, Output, Stage
 from medoid.kernels.threads import map_in_threads
 from medoid.readers import read_ids
 from medoid.readers.files import File
+from medoid.readers.in_memory import in_memory, refuse_repeated_ids
 from medoid.rows.batches import from_arrays, from_table
 from medoid.rows.checks import BadRow, check_rows, infer_schema, with_attributes
 from medoid.rows.digest import checksums, rows_digest, total
@@ -121,6 +121,7 @@ class Points:
         rows = with_attributes(
             check_rows(_in_chunks(batch, self._chunk_rows(len(batch))), schema, self._map), schema
         )
+        refuse_repeated_ids(vectors, rows)
         if VECTOR not in getattr(vectors, "column_names", ()):  # files have raised their own
             is_bare = not is_table(vectors) and ids is None and (attributes is None or not len(attributes))
             for doubt in doubts(to_matrix(rows[VECTOR][:MAX_DIM]), len(rows) if is_bare else None):

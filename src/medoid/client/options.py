@@ -21,11 +21,11 @@ from medoid.jobs.request import ID_LISTS, OUTSIDE, ObjectiveName, Request, Routi
 from medoid.readers import Source, open_source
 from medoid.readers.files import shown
 from medoid.readers.options import read_options
-from medoid.readers.tables.objects import InPython, rows_of, table_of
+from medoid.readers.tables.objects import InPython
 from medoid.rows.attributes import attribute_type
 from medoid.rows.columns import listed
 from medoid.rows.filters import all_of
-from medoid.rows.foreign import is_dataset, native, reads_itself, table_kind
+from medoid.rows.foreign import is_dataset, native, reads_itself
 from medoid.rows.ids import are_padded, cast_ids
 from medoid.rows.schema import ID, VECTOR, AttributeType, Schema
 
@@ -263,12 +263,6 @@ def is_table(rows: Any) -> bool:
     """Whether `rows` has named columns, as Arrow tables and data frames do."""
     is_foreign = is_dataset(rows) or reads_itself(rows)
     return is_foreign or isinstance(rows, Mapping | pa.RecordBatchReader) or hasattr(rows, "columns")
-
-
-def in_memory(table: Any) -> Any:
-    """The rows of a Delta or Iceberg table, in the order that its library has. Any other table as it is."""
-    stored = table_of(InPython(table), None) if table_kind(table) in ("Delta", "Iceberg") else None
-    return rows_of(stored.in_scan_order()) if stored else table
 
 
 def scalars_only(batch: pa.Table, attributes: Container[str] = ()) -> pa.Table:

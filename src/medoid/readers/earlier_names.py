@@ -8,7 +8,7 @@ from medoid.api.collections import EVERY_FILE
 from medoid.api.importing import claim_digest
 from medoid.errors import HIDDEN, BadRequest
 from medoid.readers.files import File, shown
-from medoid.readers.known import Known, digest, ids_key, place_key, version_of
+from medoid.readers.known import Known, digest, ids_key, marks_of, place_key, version_of
 from medoid.readers.listing import uncached
 from medoid.readers.options import ReadOptions
 from medoid.readers.shard import Shard
@@ -33,10 +33,10 @@ def adopted_marks(
     options: ReadOptions,
     known: Known,
 ) -> dict[str, str]:
-    """Today's marks for the members of archives that are unchanged since 0.5.0 marked them.
+    """Today's marks for unchanged files: archives' members that 0.5.0 marked, and data sets' that 0.7.0 did.
 
-    Its mark seldom names the archive. For a tar with made-up times, that leaves a doubt which only the
-    user can settle.
+    The mark of 0.5.0 seldom names the archive. For a tar with made-up times, that leaves a doubt which only
+    the user can settle.
     """
     sure, doubted, has_round_times = list[Shard](), list[Shard](), cache(_has_round_times)
     for shard in (each for each in marks if known and any(f.outermost is not f for f in each.files)):
@@ -50,6 +50,10 @@ def adopted_marks(
             "without --skip-known"
         )
     sure += doubted
+    for shard in (each for each in marks if known and place_key(each.files[0]) not in known):
+        piece = getattr(shard.files[0], "in_0_7", None)
+        if piece and marks_of([piece], options).items() <= known.items():
+            sure.append(shard)
     return {(key := place_key(shard.files[0])): marks[shard][key] for shard in sure}
 
 

@@ -210,9 +210,7 @@ class File:
 
     def check_unchanged(self) -> None:
         """Few formats would show that they were rewritten between two reads."""
-        with turn_at(self.filesystem):
-            self.filesystem.invalidate_cache(self.path)
-            now = _file(self.filesystem, self.path, self.name)
+        now = file_at(self.filesystem, self.path, self.name)
         # A store may give a file's time in one way when it lists it, and in another when it is asked.
         is_same_version = now.tag == self.tag if self.tag else now.changed == self.changed
         if self.ends and not (is_same_version and self.has_version):
@@ -467,6 +465,13 @@ def _found(filesystem: Any, root: str, name: str, keys: ListedKeys) -> Found:
         elif file:  # what a folder holds twice, by way of a link, is judged as a copy would be
             files[replace(file, resolved=inside) if file in files else file] = None
     return Found(name, list(files), True, sorted(hidden), set_apart, filesystem, root)
+
+
+def file_at(filesystem: Any, path: str, name: str) -> File:
+    """As it is now."""
+    with turn_at(filesystem):
+        filesystem.invalidate_cache(path)
+        return _file(filesystem, path, name)
 
 
 def _file(filesystem: Any, path: str, name: str, keys: ListedKeys | None = None) -> File:

@@ -7,12 +7,13 @@ from collections import Counter
 from collections.abc import Callable, Hashable, Sequence
 from concurrent.futures import Executor
 from functools import partial
-from itertools import chain, compress
+from itertools import chain, compress, count
 from typing import Any
 
 from medoid.api.export import MARKER, UNFINISHED
 from medoid.errors import BadRequest
 from medoid.readers import entry_tables, folders, left_out, listing
+from medoid.readers.common_schema import common_id_column
 from medoid.readers.files import (
     File,
     Found,
@@ -33,8 +34,8 @@ from medoid.readers.reader import Reader
 from medoid.readers.shard import Shard
 from medoid.readers.table_logs import refuse_logged_table, table_refusal
 from medoid.readers.tables.finding import tables_among
-from medoid.readers.tables.objects import InPython, pieces_of, table_of
-from medoid.readers.tables.table import Piece, Table
+from medoid.readers.tables.objects import InPython, table_of
+from medoid.readers.tables.table import LOST_INDEX, Piece, Table
 from medoid.readers.typed_tables import OF_ICEBERG, refuse_cut_streams
 from medoid.rows.columns import ID_NAMES, listed
 from medoid.rows.vector_columns import FEW, VECTOR_WORD, NoVectors
@@ -71,7 +72,7 @@ class Layout:
             if len(paths) > 1:
                 raise BadRequest("give one table or data set at a time")
             self.tables += filter(None, [table_of(objects[0], options.table_version)])
-            self._take_pieces(options, metadata, [] if self.tables else pieces_of(objects[0]))
+            self._take_pieces(options, metadata, [] if self.tables else _pieces_of(objects[0], options))
             return
         # fsspec gives each thread a filesystem of its own, on which the same file would be another.
         each_of: Any = pool.map if confinement else map
@@ -141,6 +142,24 @@ class Layout:
         opened = list(self._pool.map(self._attempt, pieces))
         self.shards = [Shard(_sound(each), None) for each in opened]
         self.notes += [note for table in self.tables for note in table.notes]
+        filled = [shard for shard in self.shards if shard.rows]
+        if options.row_numbers and common_id_column(filled, options.id_column) is None:
+            self._number_rows(options.as_given)
+
+    def _number_rows(self, as_given: bool) -> None:
+        """So that they name the same rows of what the library reads."""
+        lost = [each.lost_index for each in self.tables]
+        lost += [each.vectors.notes.get(LOST_INDEX) for each in self.shards]
+        for name in filter(None, [] if as_given else lost):
+            raise BadRequest(
+                f"pandas' index {name!r} was saved only as a range, which may no longer fit the rows. "
+                "Save it as a column, with reset_index(), or number the rows with --as-given"
+            )
+        shards, places = self.shards, count()
+        self.shards = [] if self.tables else shards
+        for table in self.tables:
+            own = [shards[next(places)] for _ in table.pieces]
+            self.shards += [own[at] for at in table.scanned] or own
 
     def _is_readable(self, file: File) -> bool:
         return file in self._by_name or folders.has_format(file)
@@ -386,3 +405,11 @@ def _pair(arrays: list[File], tables: list[File], spare_allowed: bool) -> list[F
     if partners and not spare_allowed:
         raise BadRequest(f"{next(iter(partners.values())).name} has no file of vectors with its shard number")
     return paired
+
+
+def _pieces_of(given: InPython, options: ReadOptions) -> list[Piece]:
+    from medoid.readers import data_sets  # slow to import
+
+    if not options.as_given:
+        data_sets.refuse_tables_files(given.value, _GO_ON)
+    return data_sets.pieces_of(given.value, given)

@@ -19,7 +19,7 @@ _OUT_OF_REACH = re.compile(
     "Connect|Timeout|IncompleteRead|ClientPayload|HTTPClientError|Service(Request|Response)Error"
 )
 # Lance, delta-rs and Arrow give a store's failures only as text. Any but a refusal may pass.
-_OF_A_STORE = re.compile(r"Generic \w+ error| retries|AWS Error|google::cloud::Status|Azure Error")
+_OF_A_STORE = re.compile(r"Generic \w+ error|AWS Error|google::cloud::Status|Azure Error")
 _REFUSED = re.compile(
     r"(status|status code|Error):? \[?4(?!08|25|29)\d\d\b|ACCESS_DENIED|PERMISSION_DENIED|UNAUTHENTICATED"
     r"|INVALID_|NO_SUCH_|NOT_FOUND|SIGNATURE_|ExpiredToken|status 301|without LOCATION|builder error"

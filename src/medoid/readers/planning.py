@@ -120,8 +120,9 @@ def plan_import(
         table = msgspec.structs.replace(table, adds_to=NO_PIECES)
         is_passed = np.array([shard in as_files for shard in shards])
     elif table and not plan:
+        written = digest(list(compress(layout.tables[0].written, is_passed)))
         addition = is_passed.any() and as_addition(
-            table, list(compress(marks.values(), is_passed)), earlier.tables
+            table, list(compress(marks.values(), is_passed)), written, earlier.tables
         )
         table, is_passed = addition or table, is_passed & bool(addition)
     read, passed = np.flatnonzero(~is_passed).tolist(), np.flatnonzero(is_passed).tolist()
@@ -188,6 +189,7 @@ def _following(
         signs=table.signs,
         pieces=digest_of_pieces(marks),
         count=len(marks),
+        written=digest(table.written),
         id_column=column,
     )
     unfinished = [each.table.new for each in earlier.plans if each.table]

@@ -1,6 +1,7 @@
 """Refusing a table's files where they are given without it. They include deleted and rewritten rows."""
 
 import glob
+import os
 import posixpath
 import re
 from collections import defaultdict
@@ -59,12 +60,18 @@ def _folders_above(file: File, is_named: bool) -> list[str]:
     if is_signed or not (file.suffix == ".parquet" or file.stem.startswith("part-")):
         return []
     folders = []
-    for own in [file.folder, posixpath.dirname(file.resolved)] if file.is_local else [file.folder]:
+    for own in map(posixpath.dirname, _spellings(file)) if file.is_local else [file.folder]:
         folder = re.sub(r"(/[^/=]+(=|%3[Dd])[^/]*)+$", "", own)
         while folder.strip("/") and not re.fullmatch("https?:", folder) and folder not in folders:
             folders.append(folder)
             folder = posixpath.dirname(folder)
     return folders
+
+
+def _spellings(file: File) -> list[str]:
+    """The file may itself be a link."""
+    is_link = file.is_local and os.path.islink(file.path)
+    return [file.path, file.resolved, *([os.path.realpath(file.path)] if is_link else ())]
 
 
 def _check_folder(
@@ -84,7 +91,7 @@ def _check_folder(
             return
         current = _current_files(first.filesystem, folder) if kind == "Delta" and first in named else ()
     for file in inside:
-        paths = (listing.unquoted(file.filesystem, each) for each in (file.path, file.resolved))
+        paths = (listing.unquoted(file.filesystem, each) for each in _spellings(file))
         if kind and not (file in named and any(each in current for each in paths)):
             raise table_refusal(file, kind, advice)
 

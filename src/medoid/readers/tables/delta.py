@@ -88,6 +88,7 @@ class Delta(Table):
             self.pieces.append(Piece.at(filesystem, path, name, facts, rows, held))
             if mapping == "none" and not rows.deleted and all(f"{key}=" in unquote(inside) for key in values):
                 self.plain_files.add(path)
+        self.written = added["modification_time"].to_pylist()
         if not self.pieces:
             self.pieces = [Piece.at(places.filesystem, root, location, "", ParquetRows.none(schema))]
 

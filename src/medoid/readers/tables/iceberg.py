@@ -72,6 +72,7 @@ class Iceberg(Table):
             self.pieces.append(
                 Piece.at(filesystem, path, name, (url, file.file_size_in_bytes, rows), rows, held)
             )
+        self.written = [ages[tasks[at].file.file_path][-1] for at in by_age]
         if not self.pieces:
             self.pieces = [
                 Piece.at(places.filesystem, location, location, "", ParquetRows.none(self._schema))
@@ -82,14 +83,15 @@ class Iceberg(Table):
             str(each.snapshot_id) == version for each in self._metadata.snapshots
         )
 
-    def _ages(self, snapshot: Any) -> dict[str, tuple[int, int, str]]:
-        """Format 1 has no sequence numbers."""
+    def _ages(self, snapshot: Any) -> dict[str, tuple[int, int, str, int]]:
+        """Each ends in the snapshot that added the file. Format 1 has no sequence numbers."""
         times = {each.snapshot_id: each.timestamp_ms for each in self._metadata.snapshots}
         return {
             (url := entry.data_file.file_path): (
                 entry.sequence_number or 0,
                 times.get(entry.snapshot_id, 0),
                 url,
+                entry.snapshot_id,
             )
             for manifest in (snapshot.manifests(self._io) if snapshot else ())
             for entry in manifest.fetch_manifest_entry(self._io)

@@ -17,7 +17,7 @@ import pyarrow as pa
 from medoid.api.tables import TableInfo, TableVersion
 from medoid.errors import BadRequest, Forbidden
 from medoid.readers import listing
-from medoid.readers.files import name_of
+from medoid.readers.files import file_at, name_of
 from medoid.readers.known import digest
 from medoid.readers.reader import Reader
 from medoid.readers.tables.table import (
@@ -36,6 +36,7 @@ from medoid.readers.typed_tables import TypedReader
 
 MANIFEST = re.compile(r"_versions/([0-9]+)\.manifest")
 _BRANCHES = re.compile("/tree(?=/)")
+_RANDOM = re.compile(r"data/([0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}|[01]{24}[0-9a-f]{26})\.lance")
 _LAST = (1 << 64) - 1  # from which newer tables count their manifests down
 _STORES = {
     "s3": "s3",
@@ -148,6 +149,7 @@ class Lance(Table):
         self.at = TableVersion("Lance", location, str(dataset.version))
         self._version, self._place, self._manifests = version, (filesystem, root), manifests
         self.pieces, self._files, numbers, stated = [], list[str](), set[int | None](), 0
+        self.written = []
         for place, fragment in enumerate(fragments):
             files = _files_of(fragment, is_confined(filesystem)) if fragment else []
             number, count = (fragment.fragment_id, _stated_rows(fragment)) if fragment else (None, 0)
@@ -162,6 +164,8 @@ class Lance(Table):
             self.pieces.append(Piece.at(filesystem, path, name, _facts(dataset, fragment), rows, held))
             self._files += map(digest, files[:1])
             stated += count
+            chosen = [each for each in files if each.startswith("data/") and not _RANDOM.fullmatch(each)]
+            self.written.append([_edition(filesystem, f"{root}/{each}", dataset) for each in chosen])
         self.lost_index = lost_index(dataset.schema, stated)
         self.signs = [self._files[0] if self._files else "", stamp_of(dataset)]
 
@@ -338,6 +342,14 @@ def _files_of(fragment: Any, is_for_nodes: bool) -> list[str]:
         raise Forbidden("this table of Lance has files in other folders, which only a client reads")
     deletions = [own.deletion_file.path(own.id)] if own.deletion_file else []
     return [*(f"data/{each.path}" for each in data), *deletions]
+
+
+def _edition(filesystem: Any, path: str, dataset: Any) -> str:
+    """Of a file whose writer has chosen its name, and may use it again. Lance keeps no time for it."""
+    with suppress(FileNotFoundError):  # as it is to an object, in a store that only that can read
+        if (file := file_at(filesystem, path, path)).has_version:
+            return file.version
+    return stamp_of(dataset)
 
 
 def _stated_rows(fragment: Any) -> int:

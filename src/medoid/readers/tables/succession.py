@@ -81,11 +81,12 @@ def _first_key(
 
 
 def as_addition(
-    planned: TableImport, known: Sequence[Mapping[str, str]], earlier: Sequence[TableInfo]
+    planned: TableImport, known: Sequence[Mapping[str, str]], written: str, earlier: Sequence[TableInfo]
 ) -> TableImport | None:
     """If the `known` pieces are all that the collection has of the table, only the others need be read."""
     pieces = digest_of_pieces(known)
-    is_whole = any((each.key, each.pieces) == (planned.new.key, pieces) for each in earlier)
+    own = planned.new.key, pieces, written
+    is_whole = any((each.key, each.pieces, each.written or written) == own for each in earlier)
     return replace(planned, adds_to=pieces, is_doubted=False) if is_whole and not planned.joins else None
 
 

@@ -20,6 +20,7 @@ from medoid.readers.known import digest
 from medoid.readers.outages import may_pass
 from medoid.readers.reader import Reader
 
+LOST_INDEX = "lost index"  # the topic of a note
 _LIBRARIES = {"Lance": "lance", "Delta": "deltalake", "Iceberg": "pyiceberg"}
 
 
@@ -37,6 +38,8 @@ class Piece(File):
     rows: Rows = field(default=Rows(), repr=False, compare=False)
     held: Any = field(default=None, repr=False, compare=False)
     """What this process has open already, which may have credentials of its own."""
+    in_0_7: File | None = field(default=None, repr=False, compare=False)
+    """As release 0.7.0 knew it, if that was in another way."""
 
     @classmethod
     def at(
@@ -74,6 +77,8 @@ class Table(ABC):
     pieces: list[Piece]
     signs: list[str]
     """The last tells this version from any other table's with the same number."""
+    written: list[object]
+    """What tells each piece from an earlier one whose file had the same name and size."""
     notes: Sequence[str] = ()
     lost_index: str | None = None
     scanned: Sequence[int] = ()
@@ -128,9 +133,10 @@ def number_of(version: str, kind: TableKind) -> int:
     return int(version)
 
 
-def plain_schema(schema: pa.Schema) -> pa.Schema:
+def plain_schema(schema: pa.Schema, *kept: bytes) -> pa.Schema:
     """What its first writer said of all the rows, such as pandas' index, need not hold for a piece."""
-    return schema.with_metadata({k: v for k, v in (schema.metadata or {}).items() if k == b"huggingface"})
+    keys = b"huggingface", *kept
+    return schema.with_metadata({k: v for k, v in (schema.metadata or {}).items() if k in keys})
 
 
 def lost_index(schema: pa.Schema, rows: int) -> str | None:
