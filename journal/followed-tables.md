@@ -37,4 +37,8 @@ They come from the sample that the rule against repeated IDs takes. That sample 
 
 ## The random histories
 
-`tests/search/following.py` changes a real table, imports it by either reader, stops and delays imports, and writes and purges beside them. RESULTS They found that `--replace` brought back the bars of a table which had long been replaced in its place, and that an overtaken import lifts no bar.
+`tests/search/following.py` changes a real table, imports it by either reader, stops and delays imports, and writes and purges beside them. On 0.7.0, three of six seeds failed. On the new code, about 80 seeds found three faults:
+
+- `--replace` heeded the bars of a table that had long been replaced in its place, and so kept out its successor's rows. Now only the followed table's bars count.
+- A stopped first import could land after `--replace` had given the place to a third table, which kept the key that the import had seen. The plan now names that table's version too.
+- An import that has been overtaken lifts no bar, so a purged ID that the table drops and uses again stays out for longer. That is left, and the model allows it.

@@ -224,7 +224,7 @@ def test_the_members_of_an_archive_are_read_in_turn(monkeypatch):
 
 @pytest.mark.parametrize("first", ["d", "d/*.parquet", "link", "d/../d"])
 def test_a_file_that_is_given_twice_takes_its_last_place(first):
-    parquet("d/fixes.parquet", id=IDS[:1], emb=ROWS[-1:])
+    parquet("d/fixes.parquet", id=IDS[1:2], emb=ROWS[-1:])
     shards("d/part-0.parquet", "d/part-1.parquet")
     os.symlink("d", "link")
     assert read([first, "d/fixes.parquet"])[VECTOR] == ROWS + ROWS[-1:]

@@ -140,6 +140,17 @@ def test_a_first_import_does_not_land_on_one_that_it_has_not_seen(shared, load, 
     assert ids() == [2]
 
 
+def test_a_first_import_does_not_land_after_its_table_has_been_replaced(client, name, shared, load, ids):
+    load(Delta(shared / "t", points([1])).path)
+    with left_unfinished():
+        load(anew(Delta, shared / "t", points([2])).path)
+    (stopped,) = client.collection(name).imports()
+    load(anew(Delta, shared / "t", points([3])).path, replace=True)
+    with pytest.raises(Error, match="run the import again"):
+        client.collection(name).finish_import(stopped.import_id)
+    assert ids() == [3]
+
+
 @each_kind
 def test_the_nodes_read_no_other_table_than_the_object(client, name, shared, load, kind):
     given = kind(shared / "t", points([1])).open()

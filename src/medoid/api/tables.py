@@ -6,6 +6,7 @@ GET /v1/collections/{collection}/tables -> list[TableInfo], in the order of thei
 from typing import Annotated, Literal
 
 import msgspec
+from xxhash import xxh3_64_hexdigest
 
 from medoid.errors import without_credentials
 
@@ -46,6 +47,11 @@ class TableInfo(msgspec.Struct, frozen=True, kw_only=True):
     id_column: str = ""
     """Empty if release 0.7.0 has left that open."""
 
+    @property
+    def state(self) -> str:
+        """Changes with each version, and when another table replaces it."""
+        return xxh3_64_hexdigest(ascii([self.key, self.table.version, self.signs]).encode())
+
     def is_beside(self, other: "TableInfo") -> bool:
         return (self.table.kind, self.table.location) == (other.table.kind, other.table.location)
 
@@ -63,6 +69,6 @@ class TableImport(msgspec.Struct, frozen=True):
     adds_to: _Word = ""
     """If it only adds rows, and deletes none: the `pieces` that the collection must still have."""
     after: _Word | None = None
-    """The key of the last table from its place, if any, as it was planned. It has not seen a later one."""
+    """The `state` of the last table from its place, if any, when it was planned. It has seen no other."""
     is_doubted: bool = False
     """Nothing else tells, so it is the table with its key only if it still has most of that one's rows."""

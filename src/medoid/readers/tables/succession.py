@@ -61,7 +61,7 @@ def import_of(
             f"the rows of another table that was at {own.table.location} stay; --replace would delete them"
         )
     *joins, key = [each.key for each in same or doubted] or [_first_key(table, own, earlier, unfinished)]
-    last = next((each.key for each in reversed(earlier) if each.may_precede(own)), "")
+    last = next((each.state for each in reversed(earlier) if each.may_precede(own)), "")
     return Following(TableImport(replace(own, key=key), joins, "", last, bool(doubted)), notes, replaces)
 
 

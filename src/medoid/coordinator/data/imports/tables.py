@@ -86,8 +86,8 @@ async def succession_of(
         return Succession(
             ahead=tuple(turns), is_partly_ahead=whole < running.number, when=when, ops=(forget,)
         )
-    last = [each.record.key for each in followed if each.record.may_precede(new)][-1:]
-    is_unseen = planned.after is not None and not {*last} <= {*keys, planned.after}
+    last = next((each.record for each in reversed(followed) if each.record.may_precede(new)), None)
+    is_unseen = last and last.key not in keys and planned.after not in (None, last.state)
     pieces = [each.pieces for each in found] or [NO_PIECES]
     if is_unseen or (planned.adds_to and pieces != [planned.adds_to]):
         return Succession(is_baseless=True)
