@@ -24,6 +24,8 @@ In both cases the rule falls back on "any entry that is not known to be the same
 Voiding them, as an accepted loss does, would have undone every edit after each takedown in a test set. They are marked as *thinned* instead, and only rows with no entry are judged again.
 That also made the set's epoch needless beside its digest. It is still written, for 0.7.0.
 
+A purge also takes entries from backups, whose records know nothing of it. So a restore thins the verdicts and retires the epochs that its mends have changed. Reading the code found that gap.
+
 ## Reads
 
 - Only the annotations that the reader names are compared. Otherwise no job on old snapshots could be repeated.

@@ -15,9 +15,11 @@ from medoid.api import headers
 from medoid.coordinator.data.snapshots import Snapshots
 from medoid.coordinator.jobs.saving import Saving
 from tests.support.annotating import entries
+from tests.support.backups import back_up
 from tests.support.bare_http import answered
 from tests.support.cluster import eventually
 from tests.support.importing import left_unfinished
+from tests.support.purging import lose_catalog_without
 
 pytestmark = pytest.mark.simulated
 
@@ -274,3 +276,22 @@ def test_an_earlier_snapshot_stays_readable_once_the_judged_one_has_gone(scene):
     assert scene.count("kept and id < 39", scene.unique, snapshot="v1") == 39
     with pytest.raises(medoid.Conflict, match="no verdict on 1 of"):
         scene.count("kept", scene.unique, snapshot="v1")
+
+
+def test_a_restore_knows_what_purges_have_taken_from_its_backup(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, coordinators=1)
+    scene, blocked = Scene(cluster, cluster.client(), "rows"), "rows-unblocked"
+    scene.client.export(scene.tests.name, folder := tmp_path / "tests")
+    scene.rows.match(folder, above=0.99, save_as=scene.leaks)
+    scene.notes.insert(range(10), is_blocked=True)
+    scene.rows.match(
+        VECTORS[:20], above=0.99, with_=scene.notes.name, where="is_blocked is null", save_as=blocked
+    )
+    back_up(cluster, tmp_path / "backup")
+    scene.tests.delete([1], purge=True), scene.notes.delete([0], purge=True)
+    lose_catalog_without(cluster)
+    cluster.run("catalog", "restore", tmp_path / "backup")
+    scene.rows = cluster.client().collection("rows")
+    scene.refuses("nearest is null", scene.leaks)
+    scene.rows.match(VECTORS[:20], update=blocked)
+    assert (set(scene.updated(folder)), set(entries(cluster, blocked))) == ({*range(20)}, {0, *range(10, 20)})

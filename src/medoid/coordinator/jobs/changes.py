@@ -44,8 +44,9 @@ def _find(
 class _Past:
     """Gathers the joins that give other annotations' columns as they were judged."""
 
-    def __init__(self, lent: Collection[Lent]) -> None:
-        self._lent = {each.uid: each for each in lent}
+    def __init__(self, judged: Judged) -> None:
+        self._lent = {each.uid: each for each in judged.epochs_read}
+        self._were_kept = judged.lent is not None
         self._values: dict[str, Extra] = {}
         self._marks: dict[str, Extra] = {}
 
@@ -56,23 +57,22 @@ class _Past:
     def difference(self, columns: Collection[_Column]) -> Difference:
         pairs, unchanged = [], []
         for name, lender, own in columns:
-            if (
-                lender is None
-                or (then := self._lent.get(lender.uid, Lent(lender.uid, 0))).epoch == lender.epoch
-            ):
-                continue
-            is_whole = then.is_kept or (lender.died == 0 and 0 < then.epoch < lender.epoch)
-            if is_whole:
+            then = lender and self._lent.get(lender.uid)
+            if lender and not (then and self._is_whole(lender, then)):
+                since = then.epoch if then and then.epoch <= lender.epoch else 0
+                self._marks[lender.uid] = Extra(lender, {UNCHANGED + lender.uid: UNCHANGED}, since)
+                unchanged.append(UNCHANGED + lender.uid)
+            elif lender and then and then.epoch != lender.epoch:
                 join = self._values.setdefault(lender.uid, Extra(lender, {}, at=then.epoch))
                 join.names[earlier := f"$then {lender.uid} {own}"] = own
                 pairs.append((name, earlier))
-            else:
-                unchanged.append(self.unchanged(lender, then.epoch if then.epoch < lender.epoch else 0))
         return Difference(pairs, unchanged)
 
-    def unchanged(self, lender: Snapshot, since: int) -> str:
-        self._marks[lender.uid] = Extra(lender, {UNCHANGED + lender.uid: UNCHANGED}, since)
-        return UNCHANGED + lender.uid
+    def _is_whole(self, lender: Snapshot, then: Lent) -> bool:
+        """One that release 0.7.0 did not keep is so too, if merges have had nothing to drop."""
+        if self._were_kept:
+            return then.is_kept
+        return then.epoch == lender.epoch or (then.epoch < lender.epoch and lender.died == 0)
 
 
 @dataclass(frozen=True)
@@ -142,7 +142,7 @@ def _change(
 ) -> Change:
     is_dedup, prefer = recipe.kind == "dedup", recipe.options.get("prefer")
     named = columns_in(recipe.where) if recipe.where else set()
-    found, past = {}, _Past(judged.epochs_read)
+    found, past = {}, _Past(judged)
     if judged.lent is not None or judged.recipe or not recipe.borrowed:  # 0.7.0 noted only the last job's
         found = _find(
             named | {prefer} if prefer else named, rows, recipe, [it.uid for it in judged.epochs_read]

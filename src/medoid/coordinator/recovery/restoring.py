@@ -23,6 +23,7 @@ from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, UNKNOWN, Hold, Holds, encode_hold, latest
 from medoid.catalog.jobs import job_blob, snapshot_keys
 from medoid.catalog.layout import Manifest, digest_of, manifest_name
+from medoid.catalog.lending import as_restored
 from medoid.catalog.links import DECLARED, with_links
 from medoid.catalog.mends import Mend, mend_kind, mend_name
 from medoid.catalog.purges import ERASED_BY, EVERY_EPOCH, PURGED_LISTS, PURGES, Moment, Purge, Scope, ids_name
@@ -162,7 +163,9 @@ class _Restore:
         await add_marks(self._etcd, ((name_bucket(name), name) for name in self._used(whole)), guard)
         served = [await self._hide_purged(each.saved) for each in whole]
         snapshots = {key for each in served for key in each.snapshots}
+        mends = {each.mend.uid: each.mend for each in whole}
         for saved in served:
+            saved = replace(saved, collection=as_restored(saved.collection, mends))
             await self._write(await self._hide_purged_entries(saved, snapshots), guard, leap)
         await backups.write_shared(self._etcd, backup, guard, leap)
         lease = await lease_until(self._etcd, now, self._data.context.config.request_ttl)
