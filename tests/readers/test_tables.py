@@ -74,7 +74,7 @@ def test_a_table_is_one_list_of_ids_and_is_read_once(kind):
     assert [sorted(each.to_pylist()) for each in read_ids("t", "int64").chunks] == [[0, 1, 3, 4, 7, 8]]
     assert len(read(["t", "./t/"])) == 6
     table.delete("id >= 0")
-    assert read_ids("t", "int64").num_chunks == 0
+    assert [each.to_pylist() for each in read_ids("t", "int64").chunks] == [[]]
 
 
 @each_kind

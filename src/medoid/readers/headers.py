@@ -91,6 +91,8 @@ class _Facts(msgspec.Struct, array_like=True):
     versions: dict[str, set[str]] = {}
     class_labels: set[str] = set()
     can_skip: bool = False
+    index: list[str] = []
+    respelled: set[str] = set()
 
 
 class ReaderHeader(msgspec.Struct, frozen=True, array_like=True, tag=True):
