@@ -91,6 +91,13 @@ async def test_a_request_past_the_limit_is_not_sent(members):
 
 
 @on_both
+@on_both
+async def test_etcd_takes_the_longest_request_that_is_sent(cluster):
+    async with cluster.etcd() as store:
+        await store.txn((), [put(f"longest/{number}", bytes(749_000)) for number in range(2)])
+        assert [len(entry.value) for entry in await store.scan("longest/")] == [749_000] * 2
+
+
 async def test_batches_of_large_records_stay_within_the_limit(cluster):
     records = {f"large/{number:03}": bytes([number]) * 64_000 for number in range(100)}
     async with cluster.etcd() as store:
@@ -125,6 +132,38 @@ async def test_no_reply_is_longer_than_the_oldest_etcd_passes(cluster):
         for found in await store.scan("mixed/", revision), await store.get_many([*records, "none"], revision):
             assert [(entry.key, entry.value) for entry in found] == list(records.items())
         assert longest < 5 << 20
+
+
+@on_both
+@pytest.mark.parametrize("count, size", [(40, 200_000), (700, 10)])
+async def test_a_transaction_reads_a_long_range_whole_and_at_one_moment(cluster, count, size):
+    under = f"long-{count}/"
+    records = {f"{under}{number:03}": bytes(size) for number in range(count)}
+    async with cluster.etcd() as store, cluster.etcd() as other:
+        await store.in_batches(map(put, records, records.values()))
+        call, last = store.call, max(records)
+
+        async def beside_writes(*request):
+            await other.txn((), [put("beside", b""), put(last, bytes(size))])
+            return await call(*request)
+
+        store.call = beside_writes
+        asked = [read(under, True, 2), read(under, True), read("beside")]
+        _, revision, (first, found, (beside,)) = await store.txn((), asked)
+    assert [(entry.key, entry.value) for entry in found] == list(records.items()) and first == found[:2]
+    assert found[-1].revision == beside.revision <= revision
+
+
+@on_both
+async def test_many_ranges_are_read_whole(cluster):
+    counts = {f"folders/{number}/": 230 if number == 7 else number % 3 for number in range(300)}
+    keys = [[f"{folder}{each:03}" for each in range(count)] for folder, count in counts.items()]
+    async with cluster.etcd() as store:
+        await store.in_batches(put(key, b"") for own in keys for key in own)
+        revision = store.revision
+        await store.txn((), [put("folders/7/later", b""), put("folders/8/later", b"")])
+        found = await store.scan_many(list(counts), revision)
+    assert [[entry.key for entry in own] for own in found] == keys
 
 
 async def test_a_page_that_the_gateway_refuses_is_asked_for_again_shorter(members):

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from medoid.api.collections import CreateCollection
-from medoid.catalog.jobs import read_kept
+from medoid.catalog.kept_jobs import KeptJobs
 from medoid.coordinator.http.collections import collection_routes
 from tests.data.helpers import Tracked, coordinator
 
@@ -53,5 +53,5 @@ async def test_kept_jobs(cluster):
         job.keep()
     async with coordinator(cluster) as data:
         store = data.context.etcd
-        kept = await listed(data, read_kept(store, (await store.txn((), ())).revision))
-    assert [record.info.job for record in kept] == [job.id for job in reversed(jobs)]
+        kept = await listed(data, KeptJobs(store).at((await store.txn((), ())).revision))
+    assert [each.record.info.job for each in kept] == [job.id for job in reversed(jobs)]

@@ -46,10 +46,11 @@ from medoid.catalog.jobs import (
     erased,
     erasing,
     job_blob,
-    read_kept,
+    job_of_blob,
     storing,
     unrepeatable,
 )
+from medoid.catalog.kept_jobs import KeptJobs
 from medoid.catalog.layout import digest_of, manifest_name
 from medoid.catalog.losses import BEFORE_A_LOSS, ROWS_GONE
 from medoid.catalog.mends import MENDS, Mend
@@ -106,18 +107,22 @@ class Saved(msgspec.Struct, kw_only=True):
     def since(self, purge: Purge) -> Since:
         later = {key for key, each in self.snapshots.items() if each.epoch > purge.through}
         spared = (job for job in self.jobs if job.snapshot_key in later or job.epoch > purge.through)
-        jobs = tuple(job_blob(job.info, "") for job in spared)
-        return Since(purge.through, [file.name for key, file in self.blobs.items() if key.startswith(jobs)])
+        jobs = {job.info.job for job in spared}
+        return Since(purge.through, [it.name for key, it in self.blobs.items() if job_of_blob(key) in jobs])
 
-    def pieces_of(self, job: JobRecord) -> list[str]:
-        """The blobs with the outside rows that it was sent."""
-        start = job_blob(job.info, AGAINST)
-        has_sets = any(getattr(job.info.request, role) for role in OUTSIDE)
-        return [key for key in self.blobs if key.startswith(start)] if has_sets else []
+    def pieces_by_job(self) -> dict[str, list[str]]:
+        """The blobs with the outside rows that each was sent."""
+        having = (job.info for job in self.jobs if any(getattr(job.info.request, role) for role in OUTSIDE))
+        starts, found = {info.job: job_blob(info, AGAINST) for info in having}, dict[str, list[str]]()
+        for key in self.blobs:
+            if (job := job_of_blob(key) or "") in starts and key.startswith(starts[job]):
+                found.setdefault(job, []).append(key)
+        return found
 
     @property
     def pieces(self) -> list[Pieces]:
-        sent = ((job, keys) for job in self.jobs if (keys := self.pieces_of(job)))
+        by_job = self.pieces_by_job()
+        sent = ((job, keys) for job in self.jobs if (keys := by_job.get(job.info.job)))
         return [
             Pieces(
                 [self.blobs[key].name for key in keys],
@@ -269,10 +274,10 @@ async def _in_order(store: Etcd, table: Table, revision: int, under: str = "") -
     return sorted(await table.scan(store, under, revision), key=lambda stored: stored.created)
 
 
-async def read_into(store: Etcd, backup: Backup) -> None:
+async def read_into(store: Etcd, backup: Backup, kept: KeptJobs | None = None) -> None:
     """Fill a new backup with the records as they are at one moment."""
     revision = (await store.txn((), ())).revision
-    backup.collections = await read_collections(store, revision)
+    backup.collections = await read_collections(store, revision, kept)
     backup.departed = [each.record.node for each in await DEPARTED.scan(store, revision=revision)]
     backup.used_names = {each.key: each.record for each in await USED_NAMES.scan(store, revision=revision)}
     for table in _saved_tables(by_uid=False):
@@ -280,9 +285,10 @@ async def read_into(store: Etcd, backup: Backup) -> None:
             _save(backup, table, stored)
 
 
-async def read_collections(store: Etcd, revision: int = 0) -> list[Saved]:
+async def read_collections(store: Etcd, revision: int = 0, kept: KeptJobs | None = None) -> list[Saved]:
     """All of them as they are at one moment."""
     revision = revision or (await store.txn((), ())).revision
+    jobs = await (kept or KeptJobs(store)).at(revision)
     head_of = {head.key: head.record for head in await HEADS.scan(store, revision=revision)}
     marks = {each.key: each for each in await USED_NAMES.scan(store, revision=revision)}
     saved = {
@@ -330,13 +336,11 @@ async def read_collections(store: Etcd, revision: int = 0) -> list[Saved]:
             its.purges[stored.key] = stored.record
     for its, stored in manifests + bars:
         its.blobs[stored.key] = stored.record
-    for job in await read_kept(store, revision):
+    for job, blobs in jobs:
         # Its pin keeps its collection, unless a restore by release 0.3.0 lost that to another of its name.
-        if (owner := saved.get(job.collection_uid)) is None:
-            continue
-        owner.jobs.append(job)
-        files = await BLOBS.scan(store, job_blob(job.info, ""), revision)
-        owner.blobs |= {file.key: file.record for file in files}
+        if owner := saved.get(job.collection_uid):
+            owner.jobs.append(job)
+            owner.blobs |= blobs
     return list(saved.values())
 
 
@@ -363,7 +367,7 @@ def mended(saved: Saved, mend: Mend) -> Saved:
         blobs[manifest_name(uid, head.epoch)] = mend.manifest
     snapshots = {key: each for key, each in saved.snapshots.items() if not mend.removed_at(each.epoch)}
     named = [key for key in saved.snapshots if key not in snapshots and f"/{AUTOMATIC}" not in key]
-    jobs = []
+    jobs, pieces = [], saved.pieces_by_job()
     for job in saved.jobs:
         result, lists = job_blob(job.info, "result"), [job_blob(job.info, name) for name in job.attachments]
         if result not in blobs:
@@ -373,7 +377,7 @@ def mended(saved: Saved, mend: Mend) -> Saved:
         else:
             lists = []
         if not job.info.repeatable or result not in blobs:
-            lists += saved.pieces_of(job)
+            lists += pieces.get(job.info.job, ())
         jobs.append(job)
         for key in lists:
             blobs.pop(key, None)

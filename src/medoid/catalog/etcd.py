@@ -46,9 +46,10 @@ MAX_OPS = 120  # etcd allows 128 in a transaction and those nested in it, and a 
 _BATCH = 64  # operations, which leaves room for as many in each that is nested
 _ROOT = "/medoid/"
 _FIRST_PAGE, _LONGEST_PAGE = 250, 5000  # records
+_FEW_KEYS = 100
 _PAGE_BYTES = 2 << 20
 _MAX_REPLY = 6 << 20  # as JSON. Up to 3.4.16 the gateway passes 4 MiB, before base64; all are held to that
-_MAX_REQUEST = 1_500_000  # etcd's limit is 1.5 MiB
+_MAX_REQUEST = 2_000_000  # as JSON, in which bytes take a third more. etcd takes 1.5 MiB of those
 _BATCH_BYTES = 1_000_000
 _DIGEST_SIZE = 16
 _PATIENCE = 10.0
@@ -267,7 +268,7 @@ def changes_in(ops: Sequence[Op]) -> Iterator[tuple[str, bytes | None]]:
 
 
 def read(key: str, prefix: bool = False, limit: int = 0, revision: int = 0) -> Op:
-    """One key or, with `prefix`, the keys under it, which must be few and small. `Etcd.scan` takes any.
+    """One key or, with `prefix`, the keys under it. Beside a write or a compare they must be few and small.
 
     Never give a `revision` beside a write. Only the member that was asked checks it, and the others commit.
     """
@@ -339,6 +340,18 @@ def _reads_present(op: Op) -> bool:
     return "request_range" in op and not op["request_range"].get("revision")
 
 
+def _mark_of(prefix: str) -> str:
+    return prefix[:-1] + "."
+
+
+def _is_unlimited(query: dict[str, Any]) -> bool:
+    return "range_end" in query and not query.get("limit")
+
+
+def _table_of(query: dict[str, Any]) -> bytes:
+    return b64decode(query["key"]).removeprefix(_ROOT.encode()).partition(b"/")[0]
+
+
 def next_page_limit(limit: int, size: int) -> int:
     """After a full page of that many bytes."""
     return min(max(1, limit * _PAGE_BYTES // size), 8 * limit, _LONGEST_PAGE)
@@ -379,7 +392,7 @@ class Etcd:
         self._witness = self.urls[-1]
         self._answering, self._confirming = Latencies(), Latencies()
         self._readers = Groups(self._read_together, at_once=2, stuck_after=0.25)
-        self._pages: dict[str, int] = {}
+        self._pages: dict[bytes, int] = {}
         """How many of each table's records fill a page. etcd can limit only their number."""
 
     @property
@@ -414,8 +427,30 @@ class Etcd:
     async def txn(self, when: Sequence[Compare], then: Sequence[Op], otherwise: Sequence[Op] = ()) -> Outcome:
         """One atomic step. It always goes through the Raft log, so its reads are never stale."""
         if self._wary and not when and all(map(_reads_present, then)):
-            return await self._readers.join(then, len(then) / _BATCH)
+            return await self._read_whole(then)
         return await self._alone(when, then, otherwise)
+
+    async def _read_whole(self, reads: Sequence[Op]) -> Outcome:
+        """One trip, unless a range is longer than a page. Its rest is then read at the same revision."""
+        queries = [op["request_range"] for op in reads]
+        limits = {at: self._page_limit(each) for at, each in enumerate(queries) if _is_unlimited(each)}
+        first = list(reads)
+        for at, limit in limits.items():
+            first[at] = {"request_range": {**queries[at], "limit": limit}}
+        try:
+            outcome = await self._readers.join(first, len(first) / _BATCH)
+        except Overflow:
+            if not limits:
+                raise
+            single = [op for at, op in enumerate(reads) if at not in limits]
+            outcome = await self._readers.join(single, len(single) / _BATCH)
+            for at in limits:
+                outcome.reads.insert(at, (await self._paged(queries[at], outcome.revision))[0])
+            return outcome
+        for at, limit in limits.items():
+            if rest := self._after(queries[at], outcome.reads[at], limit):
+                outcome.reads[at] += (await self._paged(rest, outcome.revision))[0]
+        return outcome
 
     async def _read_together(self, asked: list[Sequence[Op]]) -> Sequence[Outcome | BaseException]:
         names = [list(map(msgspec.json.encode, reads)) for reads in asked]
@@ -530,19 +565,27 @@ class Etcd:
 
     async def get_many(self, keys: Sequence[str], revision: int = 0) -> list[Entry]:
         """Those of the keys that exist, each as it was at `revision`, or else during the call."""
-        entries, done, count = list[Entry](), 0, MAX_OPS
-        while done < len(keys):
+        return list(itertools.chain(*await self._read_each(keys, revision)))
+
+    async def scan_many(self, prefixes: Sequence[str], revision: int) -> list[list[Entry]]:
+        """`scan` of each. Those with few keys share their trips."""
+        found = await self._read_each(prefixes, revision, _FEW_KEYS)
+        return [
+            first if len(first) < _FEW_KEYS else await self.scan(prefix, revision)
+            for prefix, first in zip(prefixes, found, strict=True)
+        ]
+
+    async def _read_each(self, keys: Sequence[str], revision: int, limit: int = 0) -> list[list[Entry]]:
+        """With a `limit`, they are prefixes."""
+        found, count = list[list[Entry]](), MAX_OPS
+        while some := keys[len(found) : len(found) + count]:
             try:
                 with self._reading_at(revision):
-                    some = await self.txn(
-                        (), [read(key, revision=revision) for key in keys[done : done + count]]
-                    )
+                    reads = [read(key, bool(limit), limit, revision) for key in some]
+                    found += (await self.txn((), reads)).reads
             except (Overflow, Unreachable) as error:
-                count = await self._fewer(min(count, len(keys) - done), error)
-            else:
-                entries += itertools.chain(*some.reads)
-                done += count
-        return entries
+                count = await self._fewer(len(some), error)
+        return found
 
     async def _fewer(self, records: int, error: Error) -> int:
         """How many to ask for next, if their number can have caused the error."""
@@ -558,45 +601,67 @@ class Etcd:
 
     async def dated_scan(self, prefix: str, revision: int = 0) -> tuple[list[Entry], int]:
         """As `scan`, with the revision."""
-        entries, rest, table = list[Entry](), _span(prefix, True), prefix.partition("/")[0]
-        limit = self._pages.get(table, _FIRST_PAGE)
+        return await self._paged(read(prefix, True)["request_range"], revision)
+
+    async def _paged(self, query: dict[str, Any], revision: int) -> tuple[list[Entry], int]:
+        entries, limit = list[Entry](), self._page_limit(query)
         while True:
             try:
                 if revision:
-                    page = _entries(await self._range({**rest, "limit": limit}, revision))
+                    page = _entries(await self._range({**query, "limit": limit}, revision))
                 else:
-                    _, revision, (page,) = await self.txn((), [read(prefix, True, limit)])
+                    _, revision, (page,) = await self.txn((), [{"request_range": {**query, "limit": limit}}])
             except (Overflow, Unreachable) as error:
                 limit = await self._fewer(limit, error)
                 continue
             entries += page
-            if len(page) < limit:
+            if not (query := self._after(query, page, limit)):
                 return entries, revision
-            size = sum(len(entry.key) + len(entry.value) for entry in page)
-            limit = self._pages[table] = next_page_limit(limit, size)
-            rest["key"] = _key(page[-1].key + "\0")
+            limit = self._page_limit(query)
+
+    def _page_limit(self, query: dict[str, Any]) -> int:
+        return self._pages.get(_table_of(query), _FIRST_PAGE)
+
+    def _after(self, query: dict[str, Any], page: list[Entry], limit: int) -> dict[str, Any]:
+        """The query for what may follow the page, if that is full."""
+        if len(page) < limit:
+            return {}
+        size = sum(len(entry.key) + len(entry.value) for entry in page)
+        self._pages[_table_of(query)] = next_page_limit(limit, size)
+        return {**query, "key": _key(page[-1].key + "\0")}
 
     async def changes(
         self, prefix: str, after: int, cuts: Sequence[str] = ()
     ) -> tuple[dict[str, Entry | None], int, int]:
-        """What became of the keys under `prefix` since a revision, how many it has now, and the revision now.
+        """The `history` of the prefix, how many keys it has now, and the revision now.
 
-        It replays etcd's history, since a range that is filtered by revision still reads every value. A key
-        just before the prefix, which must end in "/", is written to mark the present in that history.
         `cuts` are keys under the prefix, in order, between which the keys are counted a part at a time.
         """
-        mark = prefix[:-1] + "."
-        before = _WAITS_FOR_ROOM.set(False)  # the caller can scan instead
-        try:
-            revision = (await self.txn((), [put(mark, b"")])).revision
-        finally:
-            _WAITS_FOR_ROOM.reset(before)
-        count = 0
+        revision, count = await self._marked(prefix), 0
         for start, stop in itertools.pairwise(
             [*map(_key, [prefix, *cuts]), _span(prefix, True)["range_end"]]
         ):
             part = await self._range({"key": start, "range_end": stop, "count_only": True}, revision)
             count += int(part.get("count", 0))
+        return await self._replayed(prefix, after, revision), count, revision
+
+    async def history(self, prefix: str, after: int) -> dict[str, Entry | None]:
+        """What became of the keys under `prefix` since a revision.
+
+        It replays etcd's history, since a range that is filtered by revision still reads every value. A key
+        just before the prefix, which must end in "/", is written to mark the present in that history.
+        """
+        return await self._replayed(prefix, after, await self._marked(prefix))
+
+    async def _marked(self, prefix: str) -> int:
+        before = _WAITS_FOR_ROOM.set(False)  # the caller can scan instead
+        try:
+            return (await self.txn((), [put(_mark_of(prefix), b"")])).revision
+        finally:
+            _WAITS_FOR_ROOM.reset(before)
+
+    async def _replayed(self, prefix: str, after: int, revision: int) -> dict[str, Entry | None]:
+        mark = _mark_of(prefix)
         watch = {**_span(prefix, True), "key": _key(mark), "start_revision": after + 1, "fragment": True}
 
         async def replay(url: str) -> dict[str, Entry | None]:
@@ -614,7 +679,7 @@ class Etcd:
 
         changed = await replay(member := self._current)
         await self._second(member, agrees, wait=1)
-        return changed, count, revision
+        return changed
 
     async def _events(
         self, url: str, watch: dict[str, Any]

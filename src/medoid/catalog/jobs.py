@@ -281,10 +281,9 @@ def unrepeatable(job: JobRecord) -> JobRecord:
     return msgspec.structs.replace(job, info=_without_groups(info), attachments={})
 
 
-async def read_kept(store: Etcd, revision: int) -> list[JobRecord]:
-    """The jobs that were kept at a revision."""
-    jobs = list(map(_job_of, await store.scan(_KEPT + _HISTORY, revision)))
-    return [stored.record for stored in await JOBS.get_many(store, jobs, revision)]
+async def list_kept(store: Etcd, revision: int) -> list[str]:
+    """The jobs that were kept at a revision, newest first."""
+    return list(map(_job_of, await store.scan(_KEPT + _HISTORY, revision)))
 
 
 def _job_of(history: Entry) -> str:

@@ -68,7 +68,8 @@ class Table(Generic[T]):
         return self.one((await store.txn((), [self.read(key)])).reads[0])
 
     async def get_many(self, store: Etcd, keys: Sequence[str], revision: int = 0) -> list[Stored[T]]:
-        return list(map(self.decode, await store.get_many([self.prefix + key for key in keys], revision)))
+        entries = await store.get_many([self.prefix + key for key in keys], revision)
+        return [self.decode(entry) async for entry in breathing(entries)]
 
     async def scan(self, store: Etcd, under: str = "", revision: int = 0) -> list[Stored[T]]:
         entries = await store.scan(self.prefix + under, revision)

@@ -371,12 +371,11 @@ class Snapshots:
                 when.append(
                     IMPORTS.none_under(uid + "/", max((each.revision for each in unfinished), default=0))
                 )
-            outcome = await self._etcd.txn(when, [SNAPSHOTS.put(key, record)], _look(uid, record.name))
-            if outcome.succeeded:
+            if (await self._etcd.txn(when, [SNAPSHOTS.put(key, record)])).succeeded:
                 if is_new and (layout := self._layouts.in_memory(uid, head.record)):
                     self._manifests.put((uid, record.epoch), Manifest.of(layout))
                 return record
-            reads = outcome.reads
+            reads = (await self._etcd.txn((), _look(uid, record.name))).reads
 
     async def _refuse_beside(
         self, collection: Collection, unfinished: list[Stored[Import]], name: str | None, partial: bool

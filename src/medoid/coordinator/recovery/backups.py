@@ -9,6 +9,7 @@ import contextlib
 import secrets
 import time
 from collections import defaultdict
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -20,6 +21,7 @@ from medoid.catalog.etcd import Outdated
 from medoid.catalog.fallbacks import FALLBACKS
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, UNSAVED, Holds, backup_id, encode_hold
+from medoid.catalog.kept_jobs import KeptJobs
 from medoid.catalog.layout import digest_of
 from medoid.catalog.mends import MENDS
 from medoid.catalog.purges import UNHELD
@@ -86,7 +88,8 @@ class Backups:
 
     async def _attempt(self, asked: MakeBackup, automatic: bool, mark: str, may_repeat: bool) -> bytes:
         unsealed = await self._seal()
-        tokens = Tokens(self._etcd)
+        tokens, kept = Tokens(self._etcd), KeptJobs(self._etcd)
+        await kept.read_ahead()
         await tokens.refresh()
         keep = max([asked.keep, *(each.left for each in await self._holds.held() if not each.automatic)])
         recovery = str(await self._data.rolls.location())
@@ -104,11 +107,11 @@ class Backups:
             stand_ins=sorted(await foreign.abandoned(self._etcd)),
         )
         has_pieces = await upgrade.is_finished(self._data.context, to=8)
-        await backups.read_into(self._etcd, backup)
+        await backups.read_into(self._etcd, backup, kept)
         for saved in backup.collections:
             saved.lacks_writes = saved.collection.uid in unsealed
             if not has_pieces:  # no purge of release 0.7.0 would search them
-                for key in [key for job in saved.jobs for key in saved.pieces_of(job)]:
+                for key in chain(*saved.pieces_by_job().values()):
                     del saved.blobs[key]
         needed = await asyncio.gather(*map(self._files_of, backup.collections))
         files = dict(zip(backup.label.epochs, map(set, needed), strict=True))
