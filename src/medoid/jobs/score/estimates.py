@@ -189,7 +189,7 @@ def _earned_apart(
         numbers = np.unique(np.concatenate(groups), return_inverse=True)[1]
         vectors = to_matrix(probes[VECTOR])[rows], to_matrix(pool[VECTOR])[subsets]
         found = cover(objective, *vectors, None, threads, (numbers[:PROBES], numbers[PROBES:]))
-        after = group_objectives.scores(request, strata.columns(probes, HASH).take(rows), found)
+        after = group_objectives.scores(request, probes, found, rows)
         earned += _total(weights[rows] * np.maximum(after - before[rows], 0))
         at_stake += _total(weights[rows] * (1 - before[rows]))
     return earned, at_stake

@@ -95,11 +95,13 @@ def _by_objective(
             yield objective, rows, own, groups
 
 
-def scores(request: Request, points: pa.Table, found: Cover) -> np.ndarray:
-    """Of the points, from their cover under any of the request's objectives."""
+def scores(
+    request: Request, points: pa.Table, found: Cover, among: np.ndarray | slice = slice(None)
+) -> np.ndarray:
+    """Of the points, or those in these places, from their cover under any of the request's objectives."""
     objectives, each = listed(request), scores_under(objective_of(request), found)
     for objective, rows in zip(
-        objectives, strata.members(places(request, points), len(objectives) - 1), strict=False
+        objectives, strata.members(places(request, points)[among], len(objectives) - 1), strict=False
     ):
         closeness = found.closeness[rows]
         each[rows] = (
