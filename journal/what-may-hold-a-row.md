@@ -43,3 +43,5 @@ Deleting the files when an export is cancelled would end resuming. So the folder
 ## The search
 
 `python -m tests.search.holders SEED...` plays purges beside removed machines, swapped disks, stopped exports, late links and restores. Whenever a purge settles, it searches every disk and folder at once, and requires that each holder is named.
+
+On 0.7.0 both of its fixed seeds fail: one on a stopped export, and one on a link that a restore took back. With the fixes, seeds 1, 2, 4, 5 and 6 were played to their ends, and kept every promise. That is a short search, since each history takes over a minute on a busy machine.
