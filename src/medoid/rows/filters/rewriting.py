@@ -32,13 +32,11 @@ def without_casts(where: str) -> str:
 def conditions_on(where: str, names: Mapping[str, str]) -> str | None:
     """What every row that passes must meet in the named columns alone, under their other names."""
     kept = (
-        (where[term.meta.start_pos : term.meta.end_pos], term.data == "any")
+        where[term.meta.start_pos : term.meta.end_pos]
         for term in _terms(parse(where))
         if all(column_name(each.children) in names for each in term.find_data("column"))
     )
-    return (
-        " and ".join(("({})" if is_any else "{}").format(renamed(it, names)) for it, is_any in kept) or None
-    )
+    return " and ".join(f"({renamed(each, names)})" for each in kept) or None
 
 
 def columns_wanted_null(where: str) -> set[str]:
