@@ -40,7 +40,7 @@ def test_a_column_that_gave_no_ids_so_far_must_be_named(client, name, tmp_path, 
         lambda: rows.insert(month(10)),
         lambda: scores.insert(month(10).drop(columns="emb")),
     ):
-        with pytest.raises(BadRequest, match="'id' has not been the rows' ID"):
+        with pytest.raises(BadRequest, match="from 'key' so far"):
             write()
     client.import_files(name, tmp_path / "10.parquet", id_column="key", read_by=read_by)
     assert column(rows) == {key: key // 10 * 10 for key in range(20)}

@@ -502,7 +502,10 @@ async def test_a_purge_also_waits_for_a_copy_that_repair_made_for_a_backup_meanw
         return remnants._record.call_args.args[1].info.state
 
     assert (
-        await state(SimpleNamespace(backup="backup", uid=UNKNOWN, files={file}, label=Label())) == "waiting"
+        await state(
+            SimpleNamespace(backup="backup", uid=UNKNOWN, files={file}, label=Label(), is_unlisted=False)
+        )
+        == "waiting"
     )
     survey.holdings["new"].names.add(survey.holdings["old"].names.pop())
     assert await state() == "collecting"

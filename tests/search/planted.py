@@ -18,7 +18,11 @@ async def _nothing(*_, **__):
 def an_import_wins_by_its_commit(patch):
     """As in journal/bugs/resumed-import-undoes-later-writes.md."""
     prepare = Grafter.prepare
-    patch.setattr(Grafter, "prepare", lambda self, own, turn, *rest: prepare(self, own, turn + 99, *rest))
+    patch.setattr(
+        Grafter,
+        "prepare",
+        lambda self, own, turn, *rest, **more: prepare(self, own, turn + 99, *rest, **more),
+    )
 
 
 def a_purge_bars_no_import(patch):

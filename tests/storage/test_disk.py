@@ -29,7 +29,7 @@ def test_every_flipped_or_missing_byte_is_noticed():
 def test_the_format_is_fixed_and_a_later_one_is_refused():
     assert FILE.digest == "5f15e143ae9f8ff08f175286791dca1c"
     file = pack([b"new"], container.FORMAT + 1)
-    with pytest.raises(Error, match="format 4; this release reads up to 3"):
+    with pytest.raises(Error, match="format 5; this release reads up to 4"):
         Container.over(file.data, file.digest)
 
 

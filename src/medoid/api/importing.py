@@ -3,16 +3,14 @@
 import hashlib
 import re
 from collections.abc import Mapping, Sequence
-from typing import Any, Protocol
+from typing import Any
 
 from xxhash import xxh3_64_hexdigest
 
 from medoid.api.collections import EVERY_FILE, MadeIds
 from medoid.api.export import Stamp
 from medoid.errors import HIDDEN, BadRequest, Conflict
-from medoid.rows.columns import refuse_guess
 from medoid.rows.placement import SPLIT_AT, default_partitions
-from medoid.rows.schema import Schema
 
 PARTS_A_FEED = 1 << 20
 """Parts are numbered within each file, or run of files, since its count is not known before it is read."""
@@ -27,17 +25,6 @@ BY_THE_NODES = " (by the nodes)"
 _IN_PARTS = " in parts of "
 
 Options = Mapping[str, Any]
-
-
-class HasColumns(Protocol):
-    """A collection, as a client or a coordinator knows it."""
-
-    @property
-    def schema(self) -> Schema: ...
-    @property
-    def id_columns(self) -> list[str] | None: ...
-    @property
-    def left_out_columns(self) -> list[str] | None: ...
 
 
 def in_parts(fingerprint: str, part_bytes: int) -> str:
@@ -87,13 +74,6 @@ def no_order(
         f"{loss} to others with the same IDs and other values, and a table's rows have no order. "
         f"Remove the repeats, or {advice}"
     )
-
-
-def check_id_column(options: Options, read: Sequence[str] | None, collection: HasColumns) -> None:
-    """`read` are the columns from which an import takes its IDs."""
-    others = {*collection.schema.attributes, *(collection.left_out_columns or ())}
-    for column in () if options.get("id_column") is not None else read or ():
-        refuse_guess(column, others.difference(collection.id_columns or ()))
 
 
 def new_placing(options: Options, rows: int, stamp: Stamp | None = None) -> dict[str, int]:

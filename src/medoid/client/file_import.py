@@ -10,7 +10,7 @@ from typing import Any
 
 from medoid.api.collections import BeginImport, TakeTurn, Turn
 from medoid.api.headers import COLLECTION
-from medoid.api.importing import check_id_column, claim_digest, describe_input, makes_ids_of_urls
+from medoid.api.importing import claim_digest, describe_input, makes_ids_of_urls
 from medoid.api.transfers import MAX_FILES
 from medoid.client.collection import Collection
 from medoid.client.importer import Import, Imported, Part, Progress
@@ -23,6 +23,7 @@ from medoid.readers.options import import_options
 from medoid.readers.planning import AllKnown, Earlier, plan_import
 from medoid.readers.source import THREADS, Source
 from medoid.readers.tables.objects import InPython
+from medoid.rows.columns import refuse_guess
 from medoid.rows.schema import Schema
 
 Target = Callable[[Source], Collection]
@@ -83,8 +84,9 @@ class FileImport:
             raise Conflict("a table can be imported once the cluster has been upgraded")
         if not planned.is_idle:
             source.tell()
-        if self.found and self.found.schema.dim and not source.stamp:
-            check_id_column(options, source.columns_read.ids, self.found.info)
+        if self.found and self.found.schema.dim and not (source.stamp or options.get("id_column")):
+            others = *source.schema.attributes, *source.ignored_columns
+            refuse_guess(source.id_column, others, self.found.info.id_columns)
         spelled = [shown(path) if "://" in path else os.path.abspath(path) for path in paths]
         if isinstance(paths[0], InPython) and not source.tables:  # nothing else tells two of them apart
             spelled.append(planned.plan.input)

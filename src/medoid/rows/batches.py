@@ -5,7 +5,7 @@ A batch keeps the user's types and is not checked yet; `checks` does that.
 
 import datetime
 from collections import defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -45,7 +45,7 @@ def from_table(
     for_collection: bool = True,
     has_vectors: bool = True,
     stored: Mapping[str, AttributeType] | None = None,
-    imported: Collection[str] = (),
+    imported: Sequence[str] = (),
 ) -> pa.Table:
     """An Arrow table, a data frame or set, or a dict of columns. A column not named is found if it is clear.
 
@@ -83,8 +83,8 @@ def from_table(
                 "pass list(rows.values()) with ids=list(rows), or a data frame"
             )
     is_named, id_column = id_column is not None, find_id_column(table.column_names, id_column)
-    if not (is_named or is_result(table.column_names) or set(imported).isdisjoint(table.column_names)):
-        refuse_guess(id_column, set(table.column_names).difference(imported, [ID]))
+    if not (is_named or is_result(table.column_names)):
+        refuse_guess(id_column, table.column_names, imported)
     if id_column is None and not for_collection:
         id_column, table = ID, table.append_column(ID, [id_array(_row_labels(given, len(table)))])
     if id_column is None:

@@ -3,7 +3,7 @@
 import json
 import re
 from collections import Counter
-from collections.abc import Container, Sequence
+from collections.abc import Iterable, Sequence
 
 import pyarrow as pa
 
@@ -43,13 +43,14 @@ def find_id_column(names: Sequence[str], named: str | None) -> str | None:
     return None
 
 
-def refuse_guess(column: str | None, others: Container[str]) -> None:
-    """Of the column of IDs, if the collection has met it before among its `others`."""
-    if column is not None and column in others:
-        raise BadRequest(
-            f"{column!r} has not been the rows' ID so far, but another column of theirs; name the ID column "
-            "(--id-column, or id_column in Python)"
-        )
+def refuse_guess(column: str | None, names: Iterable[str], imported: Sequence[str] | None) -> None:
+    """Of the column of IDs, if one of the other `names` is that from which earlier IDs were `imported`."""
+    if column not in (None, ID, *(imported or ())):
+        for name in sorted(set(names).intersection(imported or ())):
+            raise BadRequest(
+                f"the rows' IDs are from {name!r} so far, and {column!r} may be others; name the ID column "
+                "(--id-column, or id_column in Python)"
+            )
 
 
 def is_result(names: Sequence[str]) -> bool:

@@ -35,6 +35,7 @@ from medoid.protocol.transfers import Reach
 from medoid.readers.options import import_options
 from medoid.readers.orders import EXAMINE, Examine, Examined, Input
 from medoid.readers.outdated import Outdated
+from medoid.rows.columns import refuse_guess
 from medoid.rows.schema import ID
 from medoid.storage.preparing import IdsToDelete
 
@@ -188,8 +189,9 @@ class _Import:
 
     async def _begin(self, files: Input) -> _Plan:
         collection = await self._collection(files)
-        if not files.stamp:
-            importing.check_id_column(self._options, files.id_columns, collection)
+        if not (files.stamp or self._request.asked.id_column):
+            others = *files.recipe.schema.attributes, *files.ignored_columns
+            refuse_guess(files.recipe.id_column, others, collection.id_columns)
         memory = min(node.memory or 1 << 40 for node in self._data.context.members.nodes.values())
         begin = BeginImport(
             fingerprint=importing.in_parts(files.fingerprint, part_bytes_for(files, memory)),
