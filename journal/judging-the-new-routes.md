@@ -40,7 +40,7 @@ The number comes from these few instances.
 ## Open: faint hubs within domains
 
 Between domains strangers lie far apart, so such data passes both rules. Below, the route has **0.82 of 00aea274's gain** (10,401 for 12,735), and 0.71 of the hubs'. At a cosine of 0.25 it has 1.09 of the old gain.
-Comparing each pick with other rows of its own domain, and not with strangers, might tell these apart. That was not tried.
+Comparing each pick with other rows of its own domain, and not with strangers, might tell these apart. It was [fixed later](bugs/faint-hubs-within-domains.md), in another way.
 
 ```python
 import numpy as np

@@ -4,7 +4,10 @@ import numpy as np
 import pytest
 
 import medoid
+from bench.corpus import Corpus
+from bench.generators.shapes import Uncentred
 from bench.generators.stream import unit
+from bench.generators.topics import Modalities
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.jobs.select import by_challengers
 from medoid.kernels import search
@@ -85,6 +88,22 @@ def test_faint_hubs_are_left_to_the_leaves_although_every_pair_scores_well(commo
     vectors = stars(hub, dim=512)[-4096:] + np.float32(common) * unit(normal(7, 1, 512)).astype(np.float32)
     answer = first_answer(Problem(objective, K, 0, None, 1), vectors, np.ones(len(vectors)), 0.1)
     assert (answer is None) == (hub < 0.3)
+
+
+@pytest.mark.parametrize("domains", [2, 4, 16])
+def test_faint_hubs_within_domains_are_left_to_the_leaves(domains):
+    """Strangers lie far apart, but only since they are of other domains."""
+    vectors = stars(0.2, dim=768, k=100)[-4096:]
+    vectors = 0.8 * vectors + 0.6 * unit(normal(7, domains, 768))[np.arange(len(vectors)) % domains]
+    problem = Problem(Cosine(), 100, 0, None, 1)
+    assert first_answer(problem, vectors.astype(np.float32), np.ones(len(vectors)), 0.1) is None
+
+
+@pytest.mark.parametrize("k", [10, 100, 600])
+@pytest.mark.parametrize("data", [Corpus, Modalities, Uncentred])
+def test_ordinary_long_rows_do_not_pass_for_noise(data, k):
+    codes = Space(True, None).encode(data(1_000_000, 768, 5)[::400])
+    assert not challengers._is_noise_around(codes[:256], codes[256:], k, 1)
 
 
 def test_weight_that_the_sample_cannot_see_is_left_to_the_leaves():

@@ -37,6 +37,7 @@ _LEAST_SCORE = 0.2  # with less, the rows of a hub that is twice as good are too
 _LEAST_NEARER = (
     0.17  # likewise, if what all rows share is left out. At 0.145 the route loses 0.04 of the gain
 )
+_AROUND_ROWS, _AROUND_SITES, _LEAST_AROUND = 256, 4096, 16
 _LEAST_EVEN = 0.35  # of the sample. With fewer rows that count, as beside a huge pile, it is too small
 _MOST_UNSEEN = 0.25  # of what the first answer earns
 
@@ -157,6 +158,8 @@ def first_answer(
     is_even = left.effective_rows >= _LEAST_EVEN * len(rows)
     if not (is_seen and is_even and _are_alike(evidence.score, trial, rows, threads)):
         return None
+    if _is_noise_around(trial.codes, rows.codes, k, threads):
+        return None
 
     count = _RIVALS * k + _SPARE_RIVALS
     rivals = shortlist(rough.codes, left, count, count, problem.effort(len(rows) * _RIVAL_PAIRS))
@@ -189,6 +192,18 @@ def _are_alike(score: float, trial: Demand, rows: Demand, threads: int) -> bool:
     strangers = search.listed_distances(trial.codes, rows.codes, np.arange(len(trial))[:, None], threads)
     near = float(rows.objective.distance_at(np.array([max(1 - score, 0)]))[0])
     return near <= (1 - _LEAST_NEARER) * total(strangers[:, 0]) / len(trial)
+
+
+def _is_noise_around(trial: Codes, rows: Codes, k: int, threads: int) -> bool:
+    """Whether a row's nearest is hardly nearer than the last of the rows that two picks would serve.
+
+    So it is within domains that are far apart, and are too few for k. Hubs that k-means cannot see then gain
+    more than any other picks. Ordinary rows have at most 0.8 of that squared distance, and those 0.89 or more.
+    """
+    distance = np.sort(search.distances(trial[:_AROUND_ROWS], rows[:_AROUND_SITES], threads))
+    count = distance.shape[1]
+    last = min(max(2 * count // k, _LEAST_AROUND), count // 2)
+    return total(distance[:, 0]) > (1 - _LEAST_NEARER) * total(distance[:, last])
 
 
 def _moved(space: Space, rows: Demand, centres: Codes, threads: int) -> Codes:
