@@ -9,4 +9,4 @@
 - **Tests.** `tests/jobs/test_refresh.py`: `test_other_rows_on_which_the_picks_score_the_same_are_picked_anew` and `test_nine_in_ten_stay_even_if_the_weak_picks_gain_nothing`.
 - **Cost.** k more vectors travel to one task, which covers 4,096 rows once more.
 - **Not taken.** The root could tell from its swaps, and then start the cold job. That makes five rounds. The sample's own rows would cost nothing, but a new topic among them looks like a gain for every pick of a large k.
-- **Still open.** Picks that are no better than random rows pass, if they also score as before.
+- **Later.** Picks that are no better than random rows still passed. [That is fixed too](refresh-accepts-picks-no-better-than-random.md).

@@ -10,12 +10,15 @@ from bench.corpus import Corpus
 from bench.generators.stream import unit
 from bench.planted import plant
 from bench.refresh import STAR, stars
+from medoid.api.results import reissued
+from medoid.client.result import Result
 from medoid.errors import BadRequest
 from medoid.tree import refresh
 
 ROWS, K, DIM = 24_000, 300, 32
 DATA = Corpus(ROWS + 240, DIM, seed=3)[:][np.random.default_rng(0).permutation(ROWS + 240)]
 IDS = np.arange(len(DATA))
+WIDE = {"objective": "rbf", "gamma": 0.3}  # under which even one pick scores well
 
 
 @pytest.fixture(params=["few", "many"])
@@ -33,6 +36,11 @@ def points(rows=slice(ROWS), vectors=DATA, partitions=4, **options):
 @functools.cache
 def first(**options):
     return points().select(K, **options)
+
+
+@functools.cache
+def cold(k):
+    return points().select(k, **WIDE)
 
 
 def gain(rows, result, **options):
@@ -109,6 +117,21 @@ def test_other_rows_on_which_the_picks_score_the_same_are_picked_anew(pull, reas
     earlier = with_hubs(0, 20).select(20)
     result = with_hubs(pull, 40).select(refresh=earlier)
     assert reason in result.ran_cold and result.value > 2 * earlier.value
+
+
+@pytest.mark.parametrize("k", [8, 30, K, 2000])
+@pytest.mark.parametrize("draw", range(4))
+def test_picks_that_are_no_better_than_random_rows_are_picked_anew(k, draw):
+    """Their result has the figures that they earn now, so no shift shows."""
+    rows, drawn = points(), np.random.default_rng(draw).choice(ROWS, k, replace=False)
+    table = reissued(rows.score(drawn, **WIDE).to_arrow(), request=cold(k).request, lists={})
+    result = rows.select(refresh=Result.from_arrow(table))
+    assert "the earlier picks now score" in result.ran_cold and result.ids == cold(k).ids
+
+
+@pytest.mark.parametrize("k", [1, 2, 8, 30, 2000, 8000])
+def test_good_picks_are_kept_at_any_k(k):
+    assert points(slice(240, None)).select(refresh=cold(k)).ran_cold is None
 
 
 @pytest.mark.parametrize("gone", [0, 4, 10])

@@ -14,8 +14,10 @@ from medoid.greedy.cells import Search, k_means, near
 from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Hubs
 from medoid.greedy.graph import ROUGH, Graph
+from medoid.greedy.greedy import greedy
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, Space, scramble, spread, total
+from medoid.kernels.exact import cover
 from medoid.kernels.objectives import Objective
 from medoid.kernels.resolution import TRIAL_ROWS, fit_space
 from medoid.kernels.search import Probes
@@ -25,6 +27,8 @@ MOST_CHANGE = 0.1
 """Of the picks, or of the rows."""
 _MOST_SHIFT = 0.03  # of the mean loss, beyond the noise of its estimate
 _HIT = 1 - 1 / math.e  # of k equal clusters, by k random rows
+_LEAST_LOSERS = 64  # rows of a sample that share its loss. With fewer, it cannot tell one set from another
+_QUICK_ROWS = 4  # for each pick. With fewer, greedy on a sample is hardly better than random rows
 
 _FEW_ROWS, _FEW_PAIRS = 1_800_000, 4000
 """With a sample up to here the cold job misses few pairs, and the index's would lose up to 0.03 of the gain
@@ -59,24 +63,53 @@ def _estimate(sample: np.ndarray) -> tuple[float, float]:
     return mean, math.sqrt(total(np.square(sample - np.float32(mean)))) / len(sample)
 
 
-def doubt(problem: Problem, loss: np.ndarray, by_random: np.ndarray, earlier: float) -> str | None:
-    """Why the survivors are no good start, from a uniform sample's losses and the `earlier` mean loss.
+def _losses_under(problem: Problem, rows: np.ndarray, picks: np.ndarray) -> np.ndarray:
+    return losses(problem.objective, cover(problem.objective, rows, picks, None, problem.threads).closeness)
 
-    `by_random` has its losses under as many random rows. Other rows may well score as the earlier ones did.
+
+def doubt(
+    problem: Problem, trial: np.ndarray, survivors: np.ndarray, random: np.ndarray, earlier: float
+) -> tuple[str | None, np.ndarray]:
+    """Why the survivors are no good start, and the losses that they leave a uniform sample of the rows.
+
+    Other rows may well have the `earlier` mean loss, so as many `random` rows are tried too.
     """
+    loss, by_random = (_losses_under(problem, trial, picks) for picks in (survivors, random))
+    reason = _doubt(problem, loss, by_random, earlier)
+    return reason or _outdone(problem, trial, len(survivors), loss, by_random), loss
+
+
+def _doubt(problem: Problem, loss: np.ndarray, by_random: np.ndarray, earlier: float) -> str | None:
     mean, noise = _estimate(loss)
     if not problem.evidence(1 - mean, 0).is_safe:
         return f"the earlier picks score only {1 - mean:.2g} a row, so hubs may hide among the rows"
     if abs(mean - earlier) > _MOST_SHIFT * earlier + 4 * noise:
         return f"the earlier picks now score {1 - mean:.3g} a row, where they scored {1 - earlier:.3g}"
     lead, noise = _estimate(loss - by_random)
-    if lead > _MOST_SHIFT * mean + 4 * noise:
+    can_tell = total(loss) ** 2 > _LEAST_LOSERS * total(np.square(loss, dtype=np.float64))
+    if lead > (-2 * noise if can_tell else _MOST_SHIFT * mean + 4 * noise):
         return f"the earlier picks now score {1 - mean:.3g} a row, and random rows {1 - mean + lead:.3g}"
     # The rule above on hubs holds only for picks that are as good as a cluster's average member.
     added = _estimate(np.maximum(loss - by_random, 0))[0]
     if 2 * (1 - mean) < problem.objective.best_possible(min(1 - mean + added / _HIT, 1)):
         return f"random rows add {added:.2g} to the earlier picks' {1 - mean:.2g} a row, so hubs may hide"
     return None
+
+
+def _outdone(
+    problem: Problem, trial: np.ndarray, count: int, loss: np.ndarray, by_random: np.ndarray
+) -> str | None:
+    """A few bad picks may beat as many random rows by luck. So greedy on half of the sample is a rival too."""
+    if (half := len(trial) // 2) < max(_QUICK_ROWS * count, _LEAST_LOSERS):
+        return None
+    rows = problem.fitted_opening(trial[:half], None, None)[0]
+    picks = greedy(rows.codes, rows, count, problem.threads, is_hurried=True)
+    by_greedy = _losses_under(problem, trial[half:], trial[picks])
+    lead, noise = _estimate(loss[half:] - by_greedy)
+    if lead <= max(3 * noise, _estimate(by_random[half:] - by_greedy)[0] / 2):
+        return None
+    score = 1 - _estimate(loss)[0]
+    return f"the earlier picks now score {score:.3g} a row, and greedy's on a sample {score + lead:.3g}"
 
 
 @dataclass(frozen=True)
@@ -157,7 +190,7 @@ def challengers(
         return facts[sites]
     rows, gain = _demand(problem, index.space, vectors, loss).paired(1 / leaves), facts["gain"]
 
-    def greedy(some: np.ndarray, rows: Demand, cell: np.ndarray, most: int, count: int) -> np.ndarray:
+    def best(some: np.ndarray, rows: Demand, cell: np.ndarray, most: int, count: int) -> np.ndarray:
         """Each meets at most so many rows, of its own cell."""
         order, sizes = search.sort_by_cell(cell, index.cells), np.bincount(cell)
         # A share is in the order of a hash, so the first rows of a cell are a sample.
@@ -173,9 +206,9 @@ def challengers(
     worst, found = _worst(loss, _WORST[0] * len(rows)), sites[:0]
     if len(worst):
         among, most = rows.take(worst).among(worst, len(rows)), int(_LEAF_PAIRS / 2 / _WORST[0])
-        found = greedy(worst, among, np.zeros(len(worst), np.int32), most, (count + 7) // 8)
+        found = best(worst, among, np.zeros(len(worst), np.int32), most, (count + 7) // 8)
         facts["is_stray"][found] = True
-    more = greedy(np.arange(len(rows)), rows, facts["cell"].copy(), _LEAF_PAIRS, count - len(found))
+    more = best(np.arange(len(rows)), rows, facts["cell"].copy(), _LEAF_PAIRS, count - len(found))
     found = np.append(found, more)
     return facts[np.append(found, sites[~np.isin(sites, found)][: count - len(found)])]
 

@@ -17,13 +17,14 @@ from medoid.jobs.shares import eligible, lookup
 from medoid.jobs.sweep import FAN_IN, Sweep, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.codes import Space, scramble, total
-from medoid.kernels.exact import cover, cover_bytes, cover_seconds
+from medoid.kernels.exact import cover_bytes, cover_seconds
 from medoid.rows.placement import partition_of
 from medoid.rows.schema import HASH, ID, VECTOR, to_matrix
 from medoid.tree import refresh
 
 _, _GAIN, _REPRESENTS = RESULT_COLUMNS
 _TRIAL_ROWS = 4096
+_GREEDY_BYTES = 96 << 20  # for all pairs among half of them
 
 
 class Found(msgspec.Struct, frozen=True):
@@ -72,7 +73,7 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
     trying = _TRIAL_ROWS, listed, job.schema.dim
     rivals = min(_rivals_each(job) * len(job.rows), sum(job.rows))
     memory = share_bytes(job, 3 * listed + 2 * rivals + 2 * FAN_IN * _TRIAL_ROWS) + list_bytes
-    memory += cover_bytes(*trying) + costs_of(job).sending(listed)[0]
+    memory += cover_bytes(*trying) + costs_of(job).sending(listed)[0] + _GREEDY_BYTES
     last_task = Task(index=0, attachments=(REFRESH,), memory=memory, seconds=4 * cover_seconds(*trying))
     return SWEEP.next_stage(job, reports, 0, scan_task, last_task)
 
@@ -128,16 +129,12 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     if abs(points - before) > refresh.MOST_CHANGE * before or not len(replies["trial"]):
         return declined(f"{points:,} rows count, where {before:,} did")
     problem, trial = problem_of(job, inputs), to_matrix(replies["trial"][VECTOR])
-
-    def loss_under(picks: pa.Table) -> np.ndarray:
-        found = cover(problem.objective, trial, to_matrix(picks[VECTOR]), None, inputs.threads)
-        return refresh.losses(problem.objective, found.closeness)
-
     rivals = replies["rivals"].take(pc.sort_indices(replies["rivals"][HASH])[: len(survivors)])
-    loss, by_random = loss_under(survivors), loss_under(rivals)
-    if doubt := refresh.doubt(problem, loss, by_random, 1 - math.fsum(head[_GAIN].to_pylist()) / before):
+    sets = to_matrix(survivors[VECTOR]), to_matrix(rivals[VECTOR])
+    doubt, loss = refresh.doubt(problem, trial, *sets, 1 - math.fsum(head[_GAIN].to_pylist()) / before)
+    if doubt:
         return declined(doubt)
-    index = refresh.Index.of(problem, trial, to_matrix(survivors[VECTOR]))
+    index = refresh.Index.of(problem, trial, sets[0])
     centre = np.empty(0, np.float32) if index.space.centre is None else index.space.centre
     parts = {
         "survivors": survivors,
