@@ -198,7 +198,7 @@ def _is_noise_around(trial: Codes, rows: Codes, k: int, threads: int) -> bool:
     """Whether a row's nearest is hardly nearer than the last of the rows that two picks would serve.
 
     So it is within domains that are far apart, and are too few for k. Hubs that k-means cannot see then gain
-    more than any other picks. Ordinary rows have at most 0.8 of that squared distance, and those 0.89 or more.
+    most. Ordinary rows have at most 0.8 of that squared distance, and those 0.89 or more.
     """
     distance = np.sort(search.distances(trial[:_AROUND_ROWS], rows[:_AROUND_SITES], threads))
     count = distance.shape[1]

@@ -99,7 +99,7 @@ def _doubt(problem: Problem, loss: np.ndarray, by_random: np.ndarray, earlier: f
 def _outdone(
     problem: Problem, trial: np.ndarray, count: int, loss: np.ndarray, by_random: np.ndarray
 ) -> str | None:
-    """A few bad picks may beat as many random rows by luck. So greedy on half of the sample is a rival too."""
+    """A few bad picks may beat as many random rows by luck. So greedy on half of the rows is a rival too."""
     if (half := len(trial) // 2) < max(_QUICK_ROWS * count, _LEAST_LOSERS):
         return None
     rows = problem.fitted_opening(trial[:half], None, None)[0]
