@@ -295,3 +295,11 @@ def test_a_restore_knows_what_purges_have_taken_from_its_backup(start_cluster, t
     scene.refuses("nearest is null", scene.leaks)
     scene.rows.match(VECTORS[:20], update=blocked)
     assert (set(scene.updated(folder)), set(entries(cluster, blocked))) == ({*range(20)}, {0, *range(10, 20)})
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells a purged entry from one that never was")
+def test_a_deleted_false_alarm_outlasts_a_purge_of_the_block_list(scene):
+    scene.notes.insert(range(10), is_blocked=True)
+    scene.match(with_=scene.notes.name, where="is_blocked is null")
+    scene.review(), scene.notes.delete([0], purge=True)
+    assert set(scene.updated()) == {0, *range(10, 20)} - {15}
