@@ -2,6 +2,7 @@
 
 import math
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -32,6 +33,20 @@ def test_segments_stay_few_and_bytes_are_rewritten_few_times(sizes):
             written += segments[run.start].file.size
         assert len(segments) <= 20
     assert written <= 2000 * (32 << 10) + 1.5 * math.log2(2000) * sent
+
+
+@pytest.mark.parametrize("sizes", [[3000], [400_000, 300], [300, 20_000, 400_000, 600_000]])
+def test_segments_that_no_seal_folds_stay_few_too(sizes):
+    """As imports bring them, with no pause."""
+    segments, written, sent = [], 0, 0
+    for size in sizes * (2000 // len(sizes)):
+        segments.append(segment(size))
+        sent += size
+        if run := to_merge(tablet(tuple(segments), len(segments)), [], quiet=False, importing=False):
+            segments[run.start : run.stop] = [segment(sum(segments[at].file.size for at in run))]
+            written += segments[run.start].file.size
+        assert len(segments) <= 24
+    assert written <= 1.5 * math.log2(2000) * sent
 
 
 def test_a_pruning_leaves_alone_what_the_next_seal_will_fold():

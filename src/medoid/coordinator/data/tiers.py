@@ -14,6 +14,7 @@ _TINY = 32 << 10  # costs no more to rewrite than to keep as a file
 _LARGE = 512 << 10
 _COSTLY, _QUICK_TO_READ = 64 << 20, 2 << 20  # a merge, and its mean segment
 _TIER = 4
+_LEFT_TO_SEALS = 8  # small segments; seals leave fewer, each over twice the size of the next
 _TIER_IN_IMPORT = 32  # merging on the way would only slow an import down
 _WORTHWHILE = 8  # a whole tablet is rewritten to tidy one part in this many
 
@@ -40,6 +41,8 @@ def to_merge(tablet: Tablet, epochs: Sequence[int], quiet: bool, importing: bool
     stop = len(sizes)
     while stop and not quiet and sizes[stop - 1] <= _LARGE:
         stop -= 1
+    if len(sizes) - stop > _LEFT_TO_SEALS:  # no seal is folding them, as when imports bring them
+        stop = len(sizes)
     if shared := [at for at, segment in enumerate(segments) if segment.shared]:
         first, end = shared[0], shared[-1] + 1
         if not all(segments[at].is_tail for at in shared):
