@@ -42,6 +42,7 @@ AUTOMATIC = "auto-"
 PART_WAITS = 30.0
 """Seconds for which a part of an import may wait for the sealing of earlier ones."""
 MAX_LISTS = 2_000
+MAX_BODY = 256 << 20
 MAX_DELETE = 1_000_000
 EVERY_FILE = ""
 _SOURCE_LENGTH = 1024

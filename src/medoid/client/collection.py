@@ -18,6 +18,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.api.collections import (
+    MAX_BODY,
     MAX_DELETE,
     MAX_LISTS,
     NAME_PATTERN,
@@ -85,6 +86,7 @@ _log = logging.getLogger(__name__)
 
 _USUAL_SECONDS = 2.0  # a small request that takes longer is also sent to another coordinator
 _INTERRUPTED_SECONDS = 10.0  # for which Ctrl-C waits to cancel a job that is being submitted
+_BESIDE_IDS = 1 << 20  # bytes, at most, in the body of a delete
 _IF_MEANT = "If that is meant, add --allow-unmatched"
 _PURGE_POLL = 1.0  # seconds
 _SLOWEST_UPLOAD = 2e6  # bytes a second
@@ -281,8 +283,8 @@ class Collection:
         self, distinct: pa.Array, asked: Delete, progress: Callable[[PurgeInfo], None] | None
     ) -> Deleted:
         total, ends = Deleted(rows=0, ticket=self._ticket[0]), np.cumsum([0, *asked.list_sizes])
-        for start in range(0, len(distinct), MAX_DELETE):
-            ids, sizes = distinct.slice(start, MAX_DELETE), np.diff(ends.clip(start, start + MAX_DELETE))
+        for start, stop in _requests_for(distinct):
+            ids, sizes = distinct[start:stop], np.diff(ends.clip(start, stop))
             message = msgspec.structs.replace(asked, ids=ids.to_pylist(), list_sizes=sizes.tolist())
             try:
                 part = self._call("POST", "deletes", reply=Deleted, message=message, query=self._once())
@@ -704,6 +706,19 @@ class Collection:
             if in_doubt or time.monotonic() - began > window / 2:
                 raise Unavailable(refusal) from None
         return self._call(method, *parts, **options | {"query": self._once()})
+
+
+def _requests_for(ids: pa.Array) -> Iterator[tuple[int, int]]:
+    """Where to cut the IDs of a delete, so that each request is within the limits on IDs and on bytes."""
+    start = 0
+    while start < len(ids):
+        count = len(some := ids[start : start + MAX_DELETE])
+        if not pa.types.is_integer(ids.type):
+            plain, escaped = pc.binary_length(some), pc.count_substring_regex(some, r'[\x00-\x1f"\\]')
+            as_json = np.cumsum(plain.to_numpy() + 5 * escaped.to_numpy() + len('"",'), dtype=np.int64)
+            count = max(int(as_json.searchsorted(MAX_BODY - _BESIDE_IDS)), 1)
+        yield start, start + count
+        start += count
 
 
 def _reading(job: Job, uids: Mapping[str, str]) -> Job:

@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator
 
 from aiohttp import web
 
+from medoid.api.collections import MAX_BODY
 from medoid.coordinator.data.writes.write_leader import SLOWEST_UPLOAD
 from medoid.coordinator.http.allowance import Allowance
 from medoid.coordinator.http.metrics import RECEIVED
@@ -15,7 +16,6 @@ from medoid.errors import BadRequest, TooLarge
 from medoid.net.wire import read_exactly
 
 UPLOAD_SECONDS = web.RequestKey("upload seconds", float)
-MAX_BODY = 256 << 20
 MAX_HELD_FOR_TEAM = 1 << 30
 MAX_HELD = 3 << 30
 _MOST_READ_AHEAD = 1 << 30  # of all the parts that wait
