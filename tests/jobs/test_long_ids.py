@@ -79,17 +79,3 @@ def test_dedup_cuts_its_answer_finer_for_long_ids(monkeypatch):
         return next(stage.tasks for stage in found.trace if stage.name == "choose")
 
     assert choosers(8) == 1 and choosers(WIDTH) >= 10
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/match-with-long-ids-passes-memory.md"
-)
-def test_a_root_has_room_for_the_ids_of_its_candidates(monkeypatch):
-    def run_task(job, stage, task, inputs, real=any_plan.run_task):
-        if stage == "root":
-            assert task.memory > 2 * inputs.joined("sent").nbytes
-        return real(job, stage, task, inputs)
-
-    monkeypatch.setattr(any_plan, "run_task", run_task)
-    vectors = np.random.default_rng(0).normal(size=(30_000, 4))
-    medoid.select(vectors, 20, ids=[str(row).rjust(WIDTH, "x") for row in range(len(vectors))])

@@ -25,6 +25,7 @@ from medoid.jobs.memos import Memos
 from medoid.jobs.request import Request
 from medoid.jobs.slicing import Members, cut
 from medoid.kernels.unread import Unread
+from medoid.rows.attributes import is_text
 from medoid.rows.schema import VECTOR, Schema, from_matrix, to_matrix
 
 T = TypeVar("T")
@@ -187,6 +188,11 @@ class Inputs:
     """The rows that the share of a `filtered` task lacks."""
     all_pass: bool = False
     """No row that fails `where` is left in it."""
+    hold: Callable[[str, Iterable[pa.Table]], None] = lambda *_: None
+    """Sets memory aside for copies of their long texts, in place of earlier ones of that name.
+
+    A node does so itself for the share's IDs, and for the texts that it can see in what is pulled.
+    """
     shares: Callable[[int], pa.Table] | None = None
     """For a task that `borrows`."""
     memos: Memos | None = None
@@ -238,7 +244,7 @@ class Inputs:
     def repeat(
         self, ids: pa.ChunkedArray, places: np.ndarray | pa.Array, *beside: pa.ChunkedArray
     ) -> pa.ChunkedArray:
-        """`ids.take(places)`, for an output that has other IDs `beside` them.
+        """`ids.take(places)`, for an output that has other IDs `beside` them. Groups' names go so too.
 
         A few long IDs may become far more than all the task's input.
         """
@@ -249,7 +255,7 @@ class Inputs:
 
 def text_bytes(ids: pa.ChunkedArray, places: np.ndarray | pa.Array | None = None) -> int:
     """Of all the IDs, or of those in these places. It follows from their values, so a plan may go by it."""
-    if pa.types.is_integer(ids.type):
+    if not is_text(ids.type):
         return 0
     lengths = pc.binary_length(ids)
     return int(pc.sum(lengths if places is None else lengths.take(places), min_count=0).as_py())

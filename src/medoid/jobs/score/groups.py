@@ -20,6 +20,8 @@ _TOO_MANY = -1  # as a count
 
 def of_share(column: pa.ChunkedArray, keep: np.ndarray) -> pa.Table:
     """The values of the rows that `keep` marks, with their counts."""
+    if is_text(column.type) and _is_prose(pc.utf8_length(column).filter(keep)):  # before any is copied
+        return _too_many(column.type)
     column = labels(column if keep.all() else column.filter(keep))
     if len(column[:_GLANCE].unique()) > MAX_GROUPS:  # spares a column of URLs the full count
         return _too_many(column.type)
@@ -52,9 +54,12 @@ def _name(value: object) -> str:
     return str(value).lower() if isinstance(value, bool) else str(value)[:_LONGEST_NAME]
 
 
+def _is_prose(lengths: pa.ChunkedArray) -> bool:
+    return (pc.max(lengths).as_py() or 0) > _LONGEST_NAME
+
+
 def _bounded(values: pa.Array, counts: pa.Array) -> pa.Table:
-    is_prose = is_text(values.type) and (pc.max(pc.utf8_length(values)).as_py() or 0) > _LONGEST_NAME
-    if is_prose or len(values) > MAX_GROUPS:
+    if len(values) > MAX_GROUPS:
         return _too_many(values.type)
     return pa.table({"value": values, "points": counts})
 

@@ -292,6 +292,7 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     if columns:
         ids = pa.concat_tables(finalists.values())[ID]
         reply["columns"] = lookup.rows_with_ids(share.select([ID, *columns]), ids)
+        inputs.hold("columns", [reply["columns"]])
     return reply
 
 

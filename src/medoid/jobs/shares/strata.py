@@ -27,6 +27,7 @@ def labelled(request: Request, inputs: Inputs) -> Inputs:
     share, column = inputs.share, allotted_by(request)
     if share is None or column is None:
         return inputs
+    inputs.hold("groups", [share.select([column])])
     return replace(inputs, share=share.append_column(GROUP, labels(share[column])))
 
 

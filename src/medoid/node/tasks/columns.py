@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from medoid.jobs.kinds import kind_named
 from medoid.protocol.files import PartitionRef
-from medoid.protocol.memory import largest_task
 from medoid.protocol.tasks import Order, Start
 from medoid.rows.schema import ARROW_TYPES
 
@@ -27,15 +26,6 @@ def attribute_bytes(partition: PartitionRef | None) -> int:
     texts = max(partition.size - vectors, 0) if "string" in schema.attributes.values() else 0
     entries = sum(2 * join.size for join in partition.joins if join.names.keys() & schema.attributes.keys())
     return texts + entries + 8 * partition.rows * len(schema.attributes)
-
-
-def with_long_ids(planned: int, excess: int, box_memory: int) -> int:
-    """A task's memory if its share's IDs take so much more than usual.
-
-    It holds them two to four times. Its plan may have allowed for them, so only
-    two copies can get it refused.
-    """
-    return max(min(planned + 4 * excess, largest_task(box_memory)), 2 * excess)
 
 
 def row_bytes(partition: PartitionRef | None) -> int:

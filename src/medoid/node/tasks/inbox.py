@@ -4,7 +4,7 @@ import asyncio
 import random
 import zlib
 from collections import defaultdict
-from collections.abc import Hashable, Mapping
+from collections.abc import Awaitable, Callable, Hashable, Iterable, Mapping
 
 import pyarrow as pa
 
@@ -15,6 +15,9 @@ from medoid.protocol.outputs import Slice, Slices
 
 _PULLS_A_CORE = 4  # with many more into one machine, packets are lost
 _LOOK_EVERY = 0.05
+
+Watch = Callable[[Iterable[pa.Table]], Awaitable[None]]
+"""It is shown all that has come so far, and raises if there is no room for it."""
 
 
 class Inbox:
@@ -40,7 +43,7 @@ class Inbox:
         for _, pull in self._pulls.values():
             pull.cancel()
 
-    async def fill(self, job: str, crews: Mapping[Slice, int]) -> list[Slice]:
+    async def fill(self, job: str, crews: Mapping[Slice, int], watch: Watch | None = None) -> list[Slice]:
         """Pull slices from their crews, and return those that did not come.
 
         The first time that only silent crews are left it returns, with their calls still under way: the
@@ -63,7 +66,11 @@ class Inbox:
 
         asked_by = {pull: asked for asked, pull in map(self._pulls.__getitem__, lacking)}
         left = set(asked_by)
-        while left:
+        while True:
+            if watch:
+                await watch(self._tables.values())
+            if not left:
+                break
             done, left = await asyncio.wait(left, timeout=_LOOK_EVERY)
             for pull in done:
                 pull.result()

@@ -3,13 +3,14 @@
 import asyncio
 import itertools
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any
 
 import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.jobs.slicing import Members
-from medoid.node.tasks.inbox import Inbox
+from medoid.node.tasks.inbox import Inbox, Watch
 from medoid.protocol.outputs import Slice
 
 
@@ -24,9 +25,9 @@ class Pieces(Sequence[pa.Table]):
     """Made on the event loop, and read by the task's thread. It keeps nothing."""
 
     def __init__(
-        self, job: str, slices: list[Slice], crews: Sequence[int], inbox: Callable[[], Inbox]
+        self, job: str, slices: list[Slice], crews: Sequence[int], inbox: Callable[[], Inbox], watch: Watch
     ) -> None:
-        self._job, self._inbox = job, inbox
+        self._job, self._inbox, self._watch = job, inbox, watch
         self._sources = [
             (each, crew, member)
             for each, crew in zip(slices, crews, strict=True)
@@ -51,7 +52,8 @@ class Pieces(Sequence[pa.Table]):
         inbox = self._inbox()
         try:
             # Starting over is dear, so a silent crew is waited for until its call fails.
-            if await inbox.fill(self._job, crews) and (lacking := await inbox.fill(self._job, crews)):
+            fill = partial(inbox.fill, self._job, crews, self._watch)
+            if await fill() and (lacking := await fill()):
                 raise Unpulled(lacking)
         finally:
             inbox.close()

@@ -33,16 +33,17 @@ from medoid.node.memos import Notebook
 from medoid.node.tasks.borrowing import Borrowed
 from medoid.node.tasks.broadcast import Broadcast
 from medoid.node.tasks.cache import Cache, Kept
-from medoid.node.tasks.columns import attribute_bytes, row_bytes, with_long_ids, with_needed_columns
+from medoid.node.tasks.columns import attribute_bytes, row_bytes, with_needed_columns
 from medoid.node.tasks.encoded import Encoded
 from medoid.node.tasks.exchange import Exchange
 from medoid.node.tasks.gathered import GatheredShares
-from medoid.node.tasks.inbox import Inbox
+from medoid.node.tasks.inbox import Inbox, Watch
 from medoid.node.tasks.indexes import Indexes
 from medoid.node.tasks.loading import Loader
 from medoid.node.tasks.meter import Account, Meter
 from medoid.node.tasks.pieces import Pieces, Unpulled
 from medoid.node.tasks.sifted import Sifted
+from medoid.node.tasks.texts import LongTexts, excess_text
 from medoid.protocol import outputs
 from medoid.protocol.files import PartitionRef
 from medoid.protocol.memory import fits, never_fits
@@ -220,13 +221,26 @@ class Runner:
             log.info("%s root task starts", "a spare" if start.spare else "the", extra={"job": order.job})
         once = self._once.setdefault((order.digest, order.stage), Once())
         attachments = await all_of(self._attachment(order, name) for name in task.attachments)
+        texts, loop = LongTexts(planned, self._config.memory), asyncio.get_running_loop()
+
+        async def room_for(what: str, excess: int) -> None:
+            texts.note(what, excess)
+            if (needed := texts.memory()) > task.first_memory and not await self._board.grow(turn, needed):
+                raise Outgrown(texts.memory(to_spare=True))
+
+        def make_room(what: str, excess: int) -> None:
+            if excess:
+                asyncio.run_coroutine_threadsafe(room_for(what, excess), loop).result()
+
+        def watching(what: str) -> Watch:
+            return lambda tables: room_for(what, excess_text(tables))
+
         slices, crews, shared, later = [], dict[Slice, int](), {}, {}
         for pull, source in zip(task.pulls, map(Source.unpacked, start.sources), strict=True):
             slices.append(slices_of(order, pull, source))
             if pull.in_pieces:
-                later[pull] = Pieces(
-                    order.job, slices[-1], source.crews, partial(self._new_inbox, start.threads)
-                )
+                new_inbox = partial(self._new_inbox, start.threads)
+                later[pull] = Pieces(order.job, slices[-1], source.crews, new_inbox, watching("piece"))
                 continue
             if not source.shared:
                 crews.update(zip(slices[-1], source.crews, strict=True))
@@ -260,10 +274,11 @@ class Runner:
             age = order.age + pulling
             need = Need(memory, 0 if crews else threads, order.team, order.size, age, True, order.share)
             turn = await stack.enter_async_context(self._board.turn(need))
+            await room_for("relayed", excess_text(shared.values()))
             if crews:
                 pulling -= time.monotonic()
                 try:
-                    inbox = await self._pulled(key, order.job, crews, start.threads)
+                    inbox = await self._pulled(key, order.job, crews, start.threads, watching("pulled"))
                 except Unpulled as lacking:
                     return _lost(lacking.slices)
                 shared |= {each: inbox[each] for each in crews}
@@ -277,14 +292,11 @@ class Runner:
                 later[pull] if pull.in_pieces else [shared[each] for each in of_pull]
                 for pull, of_pull in zip(task.pulls, slices, strict=True)
             ]
-            pairs, loop = zip(task.attachments, attachments, strict=True), asyncio.get_running_loop()
+            pairs = zip(task.attachments, attachments, strict=True)
             named = {name: table for name, table in pairs if table is not None}
 
             def grow(memory: int) -> bool:
                 return asyncio.run_coroutine_threadsafe(self._board.grow(turn, memory), loop).result()
-
-            def make_room(excess: int) -> None:
-                inputs.require(with_long_ids(planned, excess, self._config.memory))
 
             inputs = Inputs(
                 None,
@@ -294,6 +306,7 @@ class Runner:
                 own_memory,
                 grow,
                 once,
+                hold=lambda what, tables: make_room(what, excess_text(tables)),
                 shares=borrowed if task.borrows else None,
                 memos=self._notebook.of(order, start.partition) if self._notebook else None,
             )
@@ -335,11 +348,11 @@ class Runner:
         except NotFound as error:  # its copies have moved; the driver will look them up again
             raise Unavailable(str(error)) from None
 
-    async def _pulled(self, key: str, job: str, crews: dict[Slice, int], cores: int) -> Inbox:
+    async def _pulled(self, key: str, job: str, crews: dict[Slice, int], cores: int, watch: Watch) -> Inbox:
         """Raises Unpulled, and then keeps what did come for the task's next attempt here."""
         inbox = self._take_inbox(key) if key in self._inboxes else self._new_inbox(cores)
         try:
-            lacking = await inbox.fill(job, crews)
+            lacking = await inbox.fill(job, crews, watch)
         except BaseException:
             inbox.close()
             raise
@@ -364,7 +377,7 @@ class Runner:
         order: Order,
         start: Start,
         inputs: Inputs,
-        make_room: Callable[[int], None],
+        make_room: Callable[[str, int], None],
         niceness: Callable[[], int],
         account: Account,
         turn: Turn,
@@ -393,7 +406,7 @@ class Runner:
         async with held:
             loader = None
             if partition and not start.task.borrows:
-                loader = self._loader(partition, job.rows, turn.lending_cores, make_room)
+                loader = self._loader(partition, job.rows, turn.lending_cores, partial(make_room, "share"))
             output, peak, sifted = await (loader.run(compute) if loader else compute(None))
             output.cpu_seconds = self._meter.seconds(account)
             # Only a caller that is still there makes the output last: the job may have ended meanwhile.

@@ -253,6 +253,7 @@ def _as_table(buckets: list[Parts]) -> pa.Table:
 
 def _root(job: Job, task: Task, inputs: Inputs) -> Output:
     buckets = _buckets_in(inputs.joined("buckets"))
+    inputs.hold("buckets", (part for bucket in buckets for part in bucket.values()))
     groups, whole = inputs.table("groups"), pa.concat_tables(bucket[_WHOLE] for bucket in buckets)
     own = np.flatnonzero(groups["task"].to_numpy() == task.index)
     number, allotment = whole["number"].to_numpy(), groups["picks"].to_numpy()
@@ -267,7 +268,7 @@ def _root(job: Job, task: Task, inputs: Inputs) -> Output:
     table, of_picks = table.take(order), of_picks[order]
     held = groups["given"].to_numpy()[of_picks]
     turn = held + strata.ranks(of_picks) + 0.5
-    table = table.append_column(GROUP, groups[GROUP].take(of_picks))
+    table = table.append_column(GROUP, inputs.repeat(groups[GROUP], of_picks))
     table = table.append_column(
         RANK[0], [turn if job.request.balance else turn / (held + allotment[of_picks])]
     )
@@ -275,7 +276,7 @@ def _root(job: Job, task: Task, inputs: Inputs) -> Output:
     if job.request.min_gain:
         large = own[~groups["is_whole"].to_numpy()[own]]
         rows = chain([whole], *(_pieces_of(job, inputs, place) for place in large.tolist()))
-        points = (each.append_column(GROUP, groups[GROUP].take(each["number"])) for each in rows)
+        points = (ties.labelled(inputs, each) for each in rows)
         parts = least_gain.thinned(job, inputs, parts, points)
     return Output(pack(parts))
 
@@ -300,7 +301,9 @@ def _pieces_of(job: Job, inputs: Inputs, place: int) -> Iterator[pa.Table]:
     pull = inputs.pulls("large")[earlier]
     pull = stored.Rows(job, inputs, pull, is_empty, from_storage) if inputs.shares else pull
     for piece in pieces(job, pull, groups["largest"][place].as_py()):
-        yield pa.concat_tables(bucket[_WHOLE] for bucket in _buckets_in(piece))
+        rows = pa.concat_tables(bucket[_WHOLE] for bucket in _buckets_in(piece))
+        inputs.hold("piece", [rows])
+        yield rows
 
 
 def _picks(

@@ -27,7 +27,7 @@ def broken(job: Job, inputs: Inputs, problem: Problem, whole: pa.Table, picks: p
     scene. Otherwise only the idle ones are.
     """
     groups = inputs.table("groups")
-    rows = _Rows(job, problem, _labelled(whole, groups), groups, lookup.given_of(job, inputs))
+    rows = _Rows(job, inputs, problem, labelled(inputs, whole), groups, lookup.given_of(job, inputs))
     is_open = groups["is_whole"].to_numpy().copy()
     for is_all in True, False:
         number, gains = picks["number"].to_numpy(), rows.gains(picks)
@@ -49,6 +49,7 @@ def broken(job: Job, inputs: Inputs, problem: Problem, whole: pa.Table, picks: p
 @dataclass(frozen=True)
 class _Rows:
     job: Job
+    inputs: Inputs
     problem: Problem
     whole: pa.Table
     groups: pa.Table
@@ -80,9 +81,10 @@ class _Rows:
         )
 
     def _after_given(self, picks: pa.Table) -> pa.Table:
-        tables = self.given, _labelled(picks, self.groups)
+        tables = self.given, labelled(self.inputs, picks)
         return pa.concat_tables(strata.columns(each, VECTOR) for each in tables if each is not None)
 
 
-def _labelled(table: pa.Table, groups: pa.Table) -> pa.Table:
-    return table.append_column(GROUP, groups[GROUP].take(table["number"]))
+def labelled(inputs: Inputs, table: pa.Table) -> pa.Table:
+    """The rows, which have their group's "number", with its name."""
+    return table.append_column(GROUP, inputs.repeat(inputs.table("groups")[GROUP], table["number"]))
