@@ -83,7 +83,7 @@ def leave_saving(cluster, result, stale, job, algorithm=ALGORITHM_VERSION - 1):
             name, parent = digest_of(job, info.submitted), (await data.collections.get("days")).record
             begun = Import(number=1, fingerprint=name, source=f"job {job}", started=0, tag=name[:6])
             columns = {"similarity": "float64", "kept": "bool", "representative": "int64"}
-            new = await data.collections.draft_annotation(job, parent, info.team, name, columns, None)
+            new = await data.collections.draft_annotation(job, parent, info.team, name, columns)
             importing = IMPORTS.put(f"{new.uid}/{import_id_of(new.uid, begun)}", begun)
             await data.collections.add(new)
             await store.txn((), [importing, COLLECTIONS.put(job, replace(new, imports=1))])
