@@ -9,3 +9,4 @@
   A client's threads now share their pings. That fix stays. With both changes 395 succeeded, while other programs used the core too. On three cores all 400 did, in 4 s.
 - **Test.** The first of `tests/catalog/test_bursts.py`, expected to fail, and `test_the_threads_of_a_burst_share_their_pings` in `tests/client/test_transport.py`.
 - **Fix.** [Whole requests are admitted](../overload.md), and [reads share their trips](../etcd-trips.md). The expected failure is of bare calls, below both, and remains.
+- **Tried, and dropped.** Counting a call's patience anew while calls that began with it get late answers. Half of the test's burst still failed: a member that works off abandoned calls gives no answer at all meanwhile.

@@ -22,4 +22,4 @@ A plan cannot know their length, but the node can, from the sizes of its segment
 Small partitions are read together by their real size. The test is tests/node/test_reading_long_ids.py. The cost is that fewer such tasks run at once.
 
 **Open.** That job still took 0.8 GB, since one of its four partitions needs more than the box has, though less than would get it refused. A merger or root of `select` still plans for short IDs. A root that took all those rows needed 1.5 GB.
-The leaves would have to report the IDs' length, and the sizes of the tree would follow it, which changes the picks. That was not built.
+The leaves would have to report the IDs' length, and the sizes of the tree would follow it, which changes the picks. That was not built. [The node now measures what they pull](long-ids-pass-memory.md).
