@@ -9,6 +9,6 @@
 
 ## Still open
 
-A file that may have lost a row is read whole, in a new turn. That undoes the corrections to its other rows, and brings back those that were deleted or purged. Any loss that takes older rows,
-or a merged segment, puts all files in doubt. Reading such a file in its old turn would keep the corrections. It would not keep the deletes: merges drop their tombstones, and a purge must.
+A file that may have lost a row is read whole, in a new turn. That undoes the corrections to its other rows, and brings back those that were deleted or purged. A lost segment that was merged,
+or that takes older rows with it, puts all files in doubt. Reading such a file in its old turn would keep the corrections. It would not keep the deletes: merges drop their tombstones, and a purge must.
 `test_a_file_that_is_read_again_after_a_loss_undoes_no_later_write` is the expected failure.

@@ -76,6 +76,8 @@ def test_an_array_that_is_named_has_the_ids_beside_it(tmp_path, count):
     np.savetxt(tmp_path / "ids.txt", np.arange(count) + 1000, fmt="%d")
     picks = medoid.Points.read(tmp_path / "vectors.npy").select(200).ids
     assert sorted(picks) == [each + 1000 * (count == 200) for each in range(200)]
+    made = medoid.Points.read(tmp_path / "vectors.npy", id_from_path="p")
+    assert not made.schema.attributes, "it would no longer be the file that an import knows"
 
 
 def test_labels_with_commas_are_not_merged_as_numbers(tmp_path):

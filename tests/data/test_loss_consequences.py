@@ -64,6 +64,16 @@ def test_a_file_that_has_lost_no_row_stays_known(start_cluster, tmp_path):
     assert len(found := import_again()) == 1019 and found[1] == 1
 
 
+@pytest.mark.parametrize("lost", ["insert", "delete"])
+def test_a_lost_write_leaves_the_other_files_known(start_cluster, tmp_path, lost):
+    points, import_again = follow_folder(stepped(start_cluster, 3)[0], tmp_path)
+    points.insert([1005]) if lost == "insert" else points.call(
+        "POST", "/deletes", {"ids": [5], "find_snapshots": False}
+    )
+    lose(points, *waiting(points))
+    assert len(found := import_again()) == 1019 - (lost == "delete") and found[1] == 1
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import io
+import json
 import os
 import shutil
 
@@ -192,22 +193,24 @@ def test_the_nodes_write_only_where_they_may(cluster, client, name, points, shar
 
 
 @pytest.mark.parametrize(
-    ("umask", "is_the_nodes_user", "around", "modes"),
+    ("umask", "user", "around", "modes"),
     [
-        (0o077, True, 0o1777, (0o700, 0o600)),
-        (0o027, True, 0o1777, (0o770, 0o660)),
-        (0o022, True, 0o1777, (0o775, 0o664)),
-        (0o027, False, 0o2775, (0o770, 0o660)),
-        (0o022, False, 0o2775, (0o775, 0o664)),
-        (0o077, False, 0o1777, None),
+        (0o077, "the nodes'", 0o1777, (0o700, 0o600)),
+        (0o027, "the nodes'", 0o1777, (0o770, 0o660)),
+        (0o022, "the nodes'", 0o1777, (0o775, 0o664)),
+        (0o027, "of their group", 0o2775, (0o770, 0o660)),
+        (0o027, "another", 0o2775, (0o775, 0o664)),
+        (0o022, "another", 0o2775, (0o775, 0o664)),
+        (0o077, "another", 0o1777, None),
     ],
 )
 def test_the_files_are_as_private_as_the_users_umask(
-    client, name, points, shared, monkeypatch, umask, is_the_nodes_user, around, modes
+    client, name, points, shared, monkeypatch, umask, user, around, modes
 ):
     shared.chmod(around)
-    if not is_the_nodes_user:
-        monkeypatch.setattr("medoid.client.client.this_user", lambda: f'{{"uid": 4321, "umask": {umask}}}')
+    if user != "the nodes'":
+        sent = {"uid": 4321, "umask": umask, "groups": [os.getegid()] * (user == "of their group")}
+        monkeypatch.setattr("medoid.client.client.this_user", lambda: json.dumps(sent))
     earlier = os.umask(umask)
     try:
         assert bool(client.export(name, shared / "mine/out").transfer) == bool(modes)

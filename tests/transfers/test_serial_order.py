@@ -77,6 +77,18 @@ def test_an_import_that_an_addition_overtakes_deletes_no_row_of_the_table(client
     assert (load(table.path, table_version=0).gave_way, rows()) == (2, {1: 0, 2: 0, 3: 1})
 
 
+def test_an_import_that_one_with_skipped_rows_overtakes_is_refused(client, name, tmp_path, load, rows):
+    load((table := Delta(tmp_path / "t", points([1, 2]))).path)
+    table.overwrite(points([1, 2], 1))
+    with left_unfinished():
+        load(table.path)
+    table.overwrite(pa.concat_tables([without_vectors([1], 2), points([2], 2)]))
+    load(table.path, on_bad_row="skip")
+    with pytest.raises(Unavailable, match="another import has changed"):
+        load(table.path, table_version=1)
+    assert (client.collection(name).imports(), rows()) == ([], {1: 0, 2: 2})
+
+
 @each_kind
 @by_either
 def test_a_skipped_row_keeps_its_version_until_the_table_lacks_its_id(shared, load, rows, kind, read_by):

@@ -84,6 +84,7 @@ class Count(msgspec.Struct, frozen=True, omit_defaults=True):
 class User(msgspec.Struct, frozen=True):
     uid: int
     umask: int
+    groups: tuple[int, ...] = ()
 
 
 class Contents(msgspec.Struct, frozen=True):

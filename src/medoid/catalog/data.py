@@ -419,6 +419,8 @@ class ImportedTable(TableInfo, frozen=True, kw_only=True):
     """A compressed bit for each of its turns that are too many to list."""
     whole: int = 0
     """The last of its turns that is known to have written every row of its version."""
+    skipping: int = 0
+    """The last that has left out bad rows, whose older versions stayed."""
     cleared: int = 0
     """The last that has taken what still holds of the earlier bars into one of the table's own."""
 

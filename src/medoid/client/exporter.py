@@ -32,6 +32,7 @@ from medoid.rows.annotating import joined_schema, short_names
 from medoid.rows.selection import Selection
 
 _WRITERS = 8
+_MOST_GROUPS = 512  # that fit a header
 _OF_A_CLIENT = "the export of a client "  # longer than any transfer's name
 _LEAST_REQUESTS = 64
 _ROWS_A_REQUEST = 1 << 16
@@ -88,7 +89,9 @@ def this_user() -> str:
     """For the header USER. `os.umask` would change the mask for a moment, in every thread."""
     with contextlib.suppress(OSError):
         if found := re.search(r"Umask:\s*([0-7]+)", Path("/proc/self/status").read_text(errors="replace")):
-            return msgspec.json.encode(User(os.geteuid(), int(found[1], 8))).decode()
+            return msgspec.json.encode(
+                User(os.geteuid(), int(found[1], 8), (os.getegid(), *os.getgroups()[:_MOST_GROUPS]))
+            ).decode()
     return "null"
 
 

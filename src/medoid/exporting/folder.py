@@ -237,17 +237,20 @@ class Folder(Destination):
 
     def _mode_in(self, parent: int) -> int:
         """What a node makes is for whoever may use the folder around it, and the user's umask lets read."""
-        mode, user = stat.S_IMODE(os.fstat(parent).st_mode), self._user
+        mode, user = stat.S_IMODE((around := os.fstat(parent)).st_mode), self._user
         if user and user.uid == os.geteuid():
             return mode & ~(user.umask & stat.S_IRWXO) & ~(stat.S_IRWXG if user.umask & stat.S_IRGRP else 0)
-        if not (user and user.umask & stat.S_IROTH):
+        if not (user and user.umask & stat.S_IROTH and mode & stat.S_IRWXO):
             return mode
-        if mode & stat.S_IWOTH:  # the nodes own the files, so the user is one of the others
+        if mode & stat.S_IRGRP and (around.st_gid if mode & stat.S_ISGID else os.getegid()) in user.groups:
+            return mode & ~stat.S_IRWXO
+        # The nodes own the files, so the user reads them as one of the others, or must write them.
+        if mode & stat.S_IWOTH or around.st_uid == user.uid:
             raise Forbidden(
                 f"the nodes would have to let every user read {self.shown}, and your umask forbids that: "
                 "export into a folder that only your group and the nodes may use"
             )
-        return mode & ~stat.S_IRWXO
+        return mode
 
     def _share(self, made: int, mode: int) -> None:
         if self._check:

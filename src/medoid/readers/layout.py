@@ -103,7 +103,8 @@ class Layout:
         taken = [each.file for each in readers]
         if readers and readers[0].is_array and not tables:
             tables = self._tables_for(readers, holders, files) or _siblings(taken, pool)
-            tables = tables or ([] if self._folders or readers[1:] else self._list_beside(readers[0], pool))
+            if not (tables or self._folders or readers[1:] or options.id_from_path is not None):
+                tables = self._list_beside(readers[0], pool)
         used = {*taken, *tables} if taken else set()
         for each in found:
             if used.isdisjoint(each.files) and (each.is_folder or not taken):

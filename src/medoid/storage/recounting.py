@@ -7,7 +7,7 @@ import pyarrow as pa
 
 from medoid.rows.placement import Span
 from medoid.rows.schema import HASH, ID
-from medoid.storage.segment import CHECKSUM, DELETED, EPOCH, WIDTH, group_by_id, join
+from medoid.storage.segment import CHECKSUM, DELETED, EPOCH, ORIGIN, WIDTH, group_by_id, join
 
 _FINGERPRINT = np.dtype("<u4")
 
@@ -59,13 +59,13 @@ def totals(versions: pa.Table, epochs: Sequence[int]) -> list[list[int]]:
 
 
 def live_ids(versions: pa.Table, before: int, prints: bytes | None, since: int = 0) -> pa.Table:
-    """The sorted IDs and hashes of the live rows from those epochs, that have one of any `prints`."""
+    """The sorted IDs, hashes and origins of the live rows of those epochs, with one of any `prints`."""
     order, followed = group_by_id(versions)
     epochs = versions[EPOCH].to_numpy()
     wanted = ~versions[DELETED].to_numpy() & (since <= epochs) & (epochs < before)
     if prints is not None:
         wanted &= np.isin(_tops(versions[HASH].to_numpy()), np.frombuffer(prints, _FINGERPRINT))
-    return versions.select([ID, HASH]).take(order[~followed & wanted[order]])
+    return versions.select([ID, HASH, ORIGIN]).take(order[~followed & wanted[order]])
 
 
 def outdated_by_last(keys: Sequence[pa.Table]) -> bytes:

@@ -325,7 +325,12 @@ class _Steps:
         _, ops = await self._data.layouts.staged(self._collection.uid, old.record, head, layout, stamp)
         takes_rows = head.epoch > old.record.epoch
         if takes_rows or not has_every_write:
-            still, more = await self._consequences(old, takes_rows, bool(went.get("undone")), unharmed_before)
+            # An import's epochs end where those of the next begin, if not sooner.
+            begun = sorted((shift + STAGED, turn) for turn, shift in old.record.shifts.items())
+            unharmed = [turn for epoch, turn in begun if epoch < unharmed_before][:-1]
+            still, more = await self._consequences(
+                old, takes_rows, lambda turn: turn not in unharmed, bool(went.get("undone"))
+            )
             when, ops = when + still, ops + more
         if takes_rows:
             when.append(PURGES.none_under(self._under, self._etcd.revision))
@@ -338,17 +343,17 @@ class _Steps:
         await self._commit(when, ops, rows=max(old.record.rows - head.rows, 0), **went)
 
     async def _consequences(
-        self, old: Stored[Head], takes_rows: bool, revives: bool = False, unharmed_before: float = 0
+        self, old: Stored[Head], takes_rows: bool, is_harmed: Callable[[int], bool], revives: bool = False
     ) -> tuple[list[Compare], list[Op]]:
         """Of any lost write, for the transaction that gives it up. Rows change in the epoch after `old`.
 
-        No row goes that was written before the epoch `unharmed_before`.
+        `is_harmed` says whether rows may go that the import of a turn has written.
         """
         same, uid = HEADS.unchanged(old), self._collection.uid
         await self._stop_imports(same)
         if not takes_rows:
             return [], []
-        when, ops = [], await self._forgetting_files(old.record, unharmed_before)
+        when, ops = [], await self._forgetting_files(is_harmed)
         for stored in await COLLECTIONS.scan(self._etcd):
             if not (judged := (each := stored.record).judged) or not judged.epoch:
                 continue
@@ -362,13 +367,10 @@ class _Steps:
                 await self._commit([same, COLLECTIONS.unchanged(stored)], [voiding])
         return when, ops
 
-    async def _forgetting_files(self, head: Head, unharmed_before: float) -> list[Op]:
+    async def _forgetting_files(self, is_harmed: Callable[[int], bool]) -> list[Op]:
         """So that `--skip-known` reads them again. That undoes corrections, so unharmed ones stay known."""
-        # An import's epochs end where those of the next begin, if not sooner.
-        begun = sorted((shift + STAGED, turn) for turn, shift in head.shifts.items())
-        unharmed = [turn for epoch, turn in begun if epoch < unharmed_before][:-1]
         imports = await by_import(self._etcd, self._collection)
-        harmed = [key for key, noted in imports.items() if noted.turn not in unharmed]
+        harmed = [key for key, noted in imports.items() if is_harmed(noted.turn)]
         if len(harmed) > etcd.MAX_OPS // 4:
             return [KNOWN_FILES.delete_under(self._under)]
         return [KNOWN_FILES.delete_under(key + "/") for key in harmed]
@@ -417,10 +419,10 @@ class _Steps:
         if head.record.sealed_through >= batch.created:
             raise _Overtaken
         contents = stored.record if (stored := await CONTENTS.get(self._etcd, batch.key)) else None
-        ids = await self._purged_by(batch)
+        ids, turns = await self._purged_by(batch), None
         if ids is None and contents and (prints := await fingerprints_of(data.replicas, contents)):
             layout = await data.layouts.load(collection.uid, head.record, collection.partitions)
-            ids = await touched(data, head.record, layout, prints)
+            ids, turns = await touched(data, head.record, layout, prints)
         if (now := await data.layouts.head(collection)).record.epoch == head.record.epoch:
             head = now  # only repair has changed it
         when = [HEADS.unchanged(head), BATCHES.unchanged(batch)]
@@ -440,7 +442,9 @@ class _Steps:
             return await self._commit(when, ops + passed_over, files=1, writes=[write])
         if ids is None and head.record.rows and not keep_outdated:
             raise _unknown_ids(collection)
-        still, more = await self._consequences(head, takes_rows=bool(ids))
+        # A delete's stand-in does just what it would have done.
+        takes_rows = bool(ids) and not (contents and contents.deletes)
+        still, more = await self._consequences(head, takes_rows, lambda turn: turns is None or turn in turns)
         when, ops = when + still, ops + more
         kind: Any = "unknown" if contents is None else "delete" if contents.deletes else "insert"
         write = LostWrite(kind=kind, rows=rows, dropped=None if ids is None else len(ids))

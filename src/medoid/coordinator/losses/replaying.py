@@ -175,7 +175,8 @@ class Replay:
         batches = [_listed(each.batch, each.created) for each in writes if each.batch]
         after, deletes = await self._seal(before, layout, batches, stamp), []
         for each in (each for each in writes if each.prints):
-            if ids := await touched(data, replace(before, epoch=epoch), after, each.prints):
+            ids, _ = await touched(data, replace(before, epoch=epoch), after, each.prints)
+            if ids:
                 delete = await delete_of(data, self._collection, before, ids, each.origin, stamp)
                 deletes.append(_listed(delete, each.created))
         return await self._seal(before, layout, batches + deletes, stamp) if deletes else after

@@ -220,7 +220,11 @@ class Salvage:
 
 
 def _united(tables: Sequence[pa.Table]) -> pa.Table:
-    ids = pa.concat_tables(tables).group_by([ID, HASH], use_threads=False).aggregate([])
+    ids = (
+        pa.concat_tables(each.select([ID, HASH]) for each in tables)
+        .group_by([ID, HASH], use_threads=False)
+        .aggregate([])
+    )
     return ids.sort_by([(HASH, "ascending"), (ID, "ascending")])
 
 

@@ -18,12 +18,16 @@ from medoid.protocol.fetching import fetch_many, fetch_slices
 from medoid.rows.placement import Span
 from medoid.rows.schema import HASH, ID
 from medoid.storage.batch import read_piece, sections_for
+from medoid.storage.part_origins import as_part, import_in
 from medoid.storage.preparing import IdsToDelete, Shape, prepare
 from medoid.storage.recounting import fingerprints, least_hashes
+from medoid.storage.segment import ORIGIN
 
 
-async def touched(data: Data, head: Head, layout: Layout, prints: bytes) -> pa.ChunkedArray:
-    """The IDs with those fingerprints that are live at the head's epoch."""
+async def touched(
+    data: Data, head: Head, layout: Layout, prints: bytes
+) -> tuple[pa.ChunkedArray, set[int] | None]:
+    """The IDs with those fingerprints that are live at the head's epoch, and the turns that imported them."""
     recounter = Recounter(data.context.peers, data.replicas)
     least = np.sort(least_hashes(prints))
     found = await all_of(
@@ -31,9 +35,11 @@ async def touched(data: Data, head: Head, layout: Layout, prints: bytes) -> pa.C
         for at, own in by_tablet(layout, least).items()
         if layout.tablets[at].segments
     )
-    return pa.chunked_array(
-        [chunk for each in found for chunk in each[ID].chunks], head.schema.arrow().field(ID).type
-    )
+    chunks = [chunk for each in found for chunk in each[ID].chunks]
+    ids = pa.chunked_array(chunks, head.schema.arrow().field(ID).type)
+    if not all(ORIGIN in each.column_names for each in found):  # a node of release 0.7.0 does not say
+        return ids, None
+    return ids, {int(it) for each in found for it in np.unique(import_in(as_part(each[ORIGIN].to_numpy())))}
 
 
 async def prints_of(data: Data, write: Write) -> bytes:

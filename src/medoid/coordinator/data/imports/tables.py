@@ -80,6 +80,9 @@ async def succession_of(
     found = [each.record for each in followed if each.record.key in keys]
     turns = sorted({turn for each in found for turn in turns_of(each)})
     whole = max((each.whole for each in found), default=0)
+    skipping = max((each.skipping for each in found), default=0)
+    if whole < running.number < skipping:  # nothing tells which rows should have kept this version
+        return Succession(is_baseless=True)
     if turns and turns[-1] > running.number:
         # None of its pieces may pass for known.
         forget = KNOWN_FILES.delete_under(f"{under}{import_id_of(collection.uid, running)}/")
@@ -94,7 +97,12 @@ async def succession_of(
     # Turns that have ended are kept for a while, since a loss can bring their rows back.
     kept = sorted({*turns, *as_files}) if planned.adds_to else turns[-MOST_TURNS // 2 :]
     whole = whole if planned.adds_to or skips else running.number
-    record = ImportedTable(**asdict(new), whole=whole, cleared=running.number if is_upgraded else 0)
+    record = ImportedTable(
+        **asdict(new),
+        whole=whole,
+        skipping=running.number if skips else skipping,
+        cleared=running.number if is_upgraded else 0,
+    )
     record = with_turns(record, [*kept, running.number], is_upgraded)
     dropped = (IMPORTED_TABLES.delete(under + key) for key in planned.joins[-_MOST_DROPPED:])
     return Succession(
