@@ -68,6 +68,7 @@ def test_a_named_index_is_not_numbered_anew(tmp_path):
     with pytest.raises(BadRequest, match="--id-column 'image'"):
         medoid.Points.read(file)
     assert len(medoid.Points.read(tmp_path / "in order.parquet")) == 200
+    assert medoid.Points(VECTORS).select(1, represent_from=file).ids == medoid.Points(VECTORS).select(1).ids
 
 
 @pytest.mark.parametrize("count", [200, 20])

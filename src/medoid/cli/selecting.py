@@ -165,11 +165,11 @@ def _open_sets(
 ) -> bool:
     """Whether any outside set is files. `reading` is for the rows' own files, unless it `is_for_sets`."""
     from medoid.client.against import open_against, open_like_rows
-    from medoid.client.outside import sources_in
+    from medoid.client.outside import open_set, sources_in
 
     files = {role: text for role, text in sources_in(request).items() if not is_collection(text)}
     for role, path in files.items():
-        request[role] = (open_against if is_for_sets else open_like_rows)(path, reading)
+        request[role] = open_set(path, reading, open_against if is_for_sets else open_like_rows)
         destinations.spare(request[role].files_read)
     return bool(files)
 

@@ -61,7 +61,7 @@ from medoid.client.options import (
     with_earlier,
     with_subject,
 )
-from medoid.client.outside import read_set, sources_in
+from medoid.client.outside import open_set, read_set, sources_in
 from medoid.client.result import Result
 from medoid.client.streams import download, in_even_pieces, in_pieces
 from medoid.client.transport import Transport, path_of
@@ -662,7 +662,7 @@ class Collection:
             if isinstance(source, Collection):
                 options[role], uids[role] = source.name, source.refresh().uid
             elif not (isinstance(source, str) and self.names_collection(source)):
-                source = open_against(source, {}) if isinstance(source, str | os.PathLike) else source
+                source = open_set(source, {}) if isinstance(source, str | os.PathLike) else source
                 exports += exports_among(source)
                 options[role] = None
                 pieces[role] = list(in_even_pieces([read_set(role, source, self.schema)]))

@@ -13,7 +13,7 @@ from medoid.readers.files import reading
 from medoid.readers.reader import Reader, widest
 from medoid.readers.shard import Shard
 from medoid.rows.attributes import convertible
-from medoid.rows.columns import find_id_column, listed
+from medoid.rows.columns import OtherIndex, find_id_column, listed
 from medoid.rows.schema import AttributeType, IdType, Schema
 from medoid.rows.vectors import check_dim
 
@@ -47,7 +47,7 @@ def index_of_ids(shards: Sequence[Shard]) -> str | None:
                 index = shard.columns[name].texts(name).cast(pa.string())
                 counts = (pa.array(np.arange(shard.rows) + first).cast(pa.string()) for first in (0, start))
                 if index.null_count < len(index) and not any(map(index.equals, counts)):
-                    raise BadRequest(
+                    raise OtherIndex(
                         "its index is not the row numbers, so the IDs could be either. Take the index with "
                         f"--id-column '{name}', or number the rows with --as-given"
                     )

@@ -28,6 +28,10 @@ class NoIdColumn(BadRequest):
     """The table lacks the column that was named for its IDs."""
 
 
+class OtherIndex(BadRequest):
+    """Its rows could be numbered, or have the labels of pandas' index."""
+
+
 def find_id_column(names: Sequence[str], named: str | None) -> str | None:
     """The named column, else the only one with a usual name for IDs. None if there is no such column."""
     if named is not None:
