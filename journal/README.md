@@ -5,7 +5,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 
 [bugs/](bugs/) has one file for each bug since 0.3.0: who found it, how it showed, its cause, the fix, its test and its cost.
 [cost-of-the-fixes.md](cost-of-the-fixes.md) times them together.
-A note says what was left open when it was written. The manual has today's [open bugs](../docs/bugs.md) and [limits](../docs/limits.md).
+A note says what was left open when it was written. The manual has today's [open bugs](../README.md#known-issues) and [limits](../docs/limits.md).
 
 | Choosing the subset | |
 |---|---|
@@ -124,6 +124,16 @@ A note says what was left open when it was written. The manual has today's [open
 | [checking-refreshes-and-kernels.md](checking-refreshes-and-kernels.md) | an outside check of refreshes, outside sets and updates under faults; the same bits at every kernel level; edited tests |
 | [lance-delta-iceberg.md](lance-delta-iceberg.md) | tables by their own libraries, and following their versions |
 | [measuring-0.7.0.md](measuring-0.7.0.md), [figures-before-0.7.0.md](figures-before-0.7.0.md) | every run behind the manual's times, with each target beside its figure; the times that it gave before |
+
+| The fixes of 0.8.0 | |
+|---|---|
+| [fixes-of-0.8.0.md](fixes-of-0.8.0.md) | what was fixed and checked, what it cost, and what is open |
+| [order-of-starts.md](order-of-starts.md), [serial-commits.md](serial-commits.md) | late requests and stopped imports; what a commit must leave |
+| [followed-tables.md](followed-tables.md), [what-libraries-say.md](what-libraries-say.md) | knowing a table again; reading just what its library reads |
+| [purge-versions.md](purge-versions.md), [what-may-hold-a-row.md](what-may-hold-a-row.md) | purging entries by value; disks, exports and links that a purge must reach |
+| [what-has-changed.md](what-has-changed.md) | one rule for updates and for reads of verdicts |
+| [short-cuts.md](short-cuts.md) | each short cut of the search, with the condition of its proof |
+| [sizes.md](sizes.md) | measuring in bytes whatever a user can enlarge |
 
 | Shelved | |
 |---|---|
