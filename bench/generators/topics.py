@@ -39,6 +39,22 @@ class UnevenSpreads(LongTail):
         return self.noise * (0.15 + 1.35 * self.uniform("spread", topic, 1).T)
 
 
+class WideTopics(Stream):
+    """A topic for every 16 rows, so most have too few for a pick. Each row lies at its own distance."""
+
+    @cached_property
+    def axes(self) -> np.ndarray:
+        return self.rotation()
+
+    def topic(self, ids: np.ndarray) -> np.ndarray:
+        return self.zipf("topic", ids, self.points // 16, 0.9)
+
+    def make(self, ids: np.ndarray) -> np.ndarray:
+        noise = (0.3 + 0.5 * self.uniform("spread", ids, 1).T) * self.normal("noise", ids)
+        own = (0.8 * self.normal("centre", self.topic(ids)) + noise) * unit(falling(self.dim, 0.5))
+        return exact_product(own, self.axes) + self.direction("mean", np.arange(1))
+
+
 class EvenBlobs(Stream):
     """2,000 round clusters of one size, each as wide as it is far from the origin."""
 

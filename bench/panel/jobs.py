@@ -242,4 +242,5 @@ LONG = [
         ("k2500", 2500, 100, {}),
     ),
     *on("manytopics20m", topics.LongTail(20_000_000, 64, 4, topics=500_000), ("k50000", 50_000, 100, {})),
+    *on("widetopics", topics.WideTopics(3_200_000, 768, 13, HALF), ("k50000", 50_000, 16, {})),
 ]

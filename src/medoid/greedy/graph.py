@@ -102,6 +102,14 @@ class Graph:
         later = more.begin + len(self.row), more.end + len(self.row), more.row, more.loss
         return Graph(*map(np.append, (self.begin, self.end, self.row, self.loss), later))
 
+    def united(self, other: "Graph") -> "Graph":
+        """With the edges that only the other has, for the same candidates and rows."""
+        both = self.joined(other).only(np.arange(2 * (count := len(self.begin))))
+        keys = np.tile(np.arange(count) << 32, 2).repeat(both.end - both.begin) | both.row
+        keys, first = np.unique(keys, return_index=True)
+        starts = keys.searchsorted(np.arange(count + 1) << 32)
+        return Graph(starts[:-1], starts[1:], both.row[first], both.loss[first])
+
     def greedy(
         self,
         weight: np.ndarray,

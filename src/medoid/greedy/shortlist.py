@@ -37,6 +37,22 @@ class Effort:
         return replace(self, pairs=self.pairs * factor)
 
 
+@dataclass(frozen=True)
+class Rivals:
+    sites: np.ndarray
+    """Best first."""
+    has_seen_all: bool
+    """Whether every candidate was tried on all of the demand."""
+    graph: Graph
+    rows: np.ndarray
+    """Those of the demand on which that graph judged the sites."""
+
+    def edges(self) -> Graph:
+        """To the demand's rows, for the sites in order of number."""
+        graph = self.graph.only(np.argsort(self.sites))
+        return replace(graph, row=self.rows.astype(np.int32)[graph.row])
+
+
 def stand_ins(
     candidates: Codes, demand: Demand, count: int, rows: int, effort: Effort
 ) -> tuple[np.ndarray, Demand]:
@@ -69,32 +85,32 @@ def shortlist(candidates: Codes, demand: Demand, places: int, count: int, effort
     the candidates, and runs again. Under a threshold a few piles can fill the sample, so that a few rivals
     leave nothing to gain on it. The list then goes on, on the rows that those leave.
     """
-    found, has_seen_all = _rivals(candidates, demand, places, count, effort)
-    more = found
-    while len(more) and len(found) < count and not has_seen_all and not demand.objective.smooth:
+    last = rivals(candidates, demand, places, count, effort)
+    found = more = last.sites
+    while len(more) and len(found) < count and not last.has_seen_all and not demand.objective.smooth:
         distance = near(demand.codes, candidates[more], effort.pairs / 4, effort.threads)[1]
         demand = demand.capped(distance)
-        more, has_seen_all = _rivals(candidates, demand, places, count - len(found), effort)
-        found = np.append(found, more := more[~np.isin(more, found)])
+        last = rivals(candidates, demand, places, count - len(found), effort)
+        found = np.append(found, more := last.sites[~np.isin(last.sites, found)])
     return found
 
 
-def _rivals(
-    candidates: Codes, demand: Demand, places: int, count: int, effort: Effort
-) -> tuple[np.ndarray, bool]:
-    """And whether every candidate was tried on all of the demand."""
+def rivals(candidates: Codes, demand: Demand, places: int, count: int, effort: Effort) -> Rivals:
+    """Under a smooth objective, the whole shortlist."""
     sites, has_seen_all = np.arange(len(candidates), dtype=np.int32), True
     while len(sites) and demand.urn.count:
-        sample, graph = sampled_graph(candidates, sites, demand, effort)
+        rows, sample, graph = _sampled_graph(candidates, sites, demand, effort, _NO_HUBS)
         has_seen_all &= len(sample) >= demand.urn.count
         kept = len(sites) // TUNING.cut
         if kept < 2 * count or len(sample) >= min(demand.urn.count, TUNING.rows_per_entry * count):
             kept = count
         index = _best(graph, sample, places, kept, effort.threads)
         if kept == count or len(index) <= count:
-            return sites[index], has_seen_all
+            graph = replace(graph, begin=graph.begin[index], end=graph.end[index])
+            return Rivals(sites[index], has_seen_all, graph, rows)
         sites = np.sort(sites[index])
-    return sites[:0], has_seen_all
+    none = np.empty(0, np.int64)
+    return Rivals(sites[:0], has_seen_all, Graph(none, none, sites[:0], np.empty(0, np.float32)), none)
 
 
 def first_cut(candidates: Codes, demand: Demand, places: int, count: int, effort: Effort) -> np.ndarray:
@@ -138,6 +154,13 @@ def sampled_graph(
     candidates: Codes, sites: np.ndarray, demand: Demand, effort: Effort, hubs: Hubs = _NO_HUBS
 ) -> tuple[Demand, Graph]:
     """The graph of as many rows as the effort has edges for. For hubs, only those within their radius."""
+    return _sampled_graph(candidates, sites, demand, effort, hubs)[1:]
+
+
+def _sampled_graph(
+    candidates: Codes, sites: np.ndarray, demand: Demand, effort: Effort, hubs: Hubs
+) -> tuple[np.ndarray, Demand, Graph]:
+    """First come the sample's places in the demand."""
     codes = candidates if len(sites) == len(candidates) else candidates[sites]
     some, room = codes[spread(np.arange(len(sites)), min(max(len(sites) // 64, 251), 4093))], effort.edges
     room, within = max(room, len(sites)), np.float32(hubs.radius or np.inf)
@@ -151,7 +174,7 @@ def sampled_graph(
             limit = np.minimum(sample.limit, within)
             near = Search.within(sample, limit, codes, effort.pairs, effort.threads, hubs)
             if graph := Graph.of(candidates, sites, sample, limit, int(4 * room), near, hubs.radius > 0):
-                return sample, graph
+                return np.arange(len(demand)) if sample is demand else rows, sample, graph
             excess = 2
         # Edges need not grow in step with rows: a crowd of near copies has little at stake, and enters late.
         rows, times = demand.urn.draw(max(int(len(rows) / min(excess, 8)), 1), effort.salt + len(sites))

@@ -14,7 +14,7 @@ from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Hubs
 from medoid.greedy.graph import Graph
 from medoid.greedy.settle import edges_within, rescuers
-from medoid.greedy.shortlist import Effort, hub_rows, possible_hubs, shortlist
+from medoid.greedy.shortlist import Effort, hub_rows, possible_hubs, rivals, shortlist
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels.codes import Codes
 from medoid.kernels.search import row_distances
@@ -84,17 +84,22 @@ def offers(
     hubs = wanted.hubs(wanted.hub / scale)
     is_home, least_rows = sample.rows["role"] == Role.HOME, _LEAST_ROWS_PER_PLACE * wanted.places
 
-    sites = np.arange(len(codes))
+    sites, seen = np.arange(len(codes)), None
     homes = int(np.count_nonzero(is_home))
     is_screened = codes.sketch is not None and not hubs.radius
     pairs_each = TUNING.screened_pairs if is_screened else (TUNING.merger_pairs, 2 * TUNING.merger_pairs)
-    if (listed := int(count * TUNING.listed_per_offer[is_screened])) < len(codes):
+    if (listed := int(count * TUNING.listed_per_offer)) < len(codes):
         # Every row needs some pairs, and where visitors are many their cells alone would take them all.
         for_rows = min(len(demand) // 8, 3 * len(codes))
         effort = problem.effort(max(len(codes), least_rows // 2, for_rows) * pairs_each[0])
         # Under a threshold a search for hubs on all rows lists every edge, and leaves a shortlist none.
         is_all = not problem.objective.smooth and hubs.radius and hub_rows(demand, hubs) == len(demand)
-        sites = sites[:0] if is_all else np.sort(shortlist(codes, demand, wanted.places, listed, effort))
+        if is_screened and problem.objective.smooth:
+            best = rivals(codes, demand, wanted.places, listed, effort)
+            sites, seen = np.sort(best.sites), best.edges()
+            del best
+        else:
+            sites = sites[:0] if is_all else np.sort(shortlist(codes, demand, wanted.places, listed, effort))
         if hubs.radius:
             found = possible_hubs(codes, demand, sites[:0], hubs, effort, listed if is_all else 0)
             sites = np.union1d(sites, found)
@@ -108,6 +113,8 @@ def offers(
         return edges_within(codes, sites, demand, sample.rows["number"][rows], _MOST_EDGES, search, hubs)
 
     thinned, graph = edges(sites, demand, effort.pairs)
+    # Each search misses a tenth of the edges. But their cells differ, so few are missed by both.
+    graph = graph.united(seen) if seen else graph
     picks = graph.greedy(thinned.weight, demand.loss, wanted.most if wanted.radius else count, threads)
     kept = max(count, int(np.count_nonzero(picks.gain * scale > GREEDY.price * wanted.hub)))
     index, gain = sites[picks.index[:kept]], picks.gain[:kept]

@@ -26,8 +26,8 @@ class Tuning:
     """With so many, the root by region also picks a set for the judges."""
     visits: float = 11
     """Regions that a sampled row visits on average."""
-    long_visits: tuple[float, float] = (0.73, 4.5)
-    """A long row makes that part of them, but at least so many. It loses 0.002, for a sixth fewer bytes."""
+    long_visits: tuple[float, float] = (0.85, 4.5)
+    """A long row makes that part of them, but at least so many. That spares bytes. 0.73 loses up to 0.008."""
     most_visits: int = 1 << 28
     most_products: int = 1 << 51
     """Up to here, beside given points, every sampled row visits every region and may meet every candidate.
@@ -65,8 +65,9 @@ class Tuning:
     ceiling_depth: tuple[float, float] = (2.5, 2)
     """About so many of the final picks lie below a sampled row's ceiling: up to `small_rows`, and past them,
     where the root has no time for more edges."""
-    long_ceiling_depth: tuple[float, float] = (2, 1.4)
-    """Among long vectors a row's nearest picks stand out more. Lower ceilings spare a fifth of a merger."""
+    long_ceiling_depth: tuple[float, float] = (2, 3)
+    """Among long vectors a row's nearest picks stand out more. But a large job's leaves guess from far fewer
+    picks than k, and too low among small topics: 1.4 loses 0.015. journal/wide-topics.md has the trials."""
 
     # Mergers and the root.
     merger_picks: int = 50_000
@@ -89,8 +90,8 @@ class Tuning:
     """Of short and of long vectors. A region may deserve far more of the pool than its due."""
     outdone: float = 0.85
     """Of what an earlier offer gains a row. A root without swaps gets no weaker edge. At 1 it loses 0.002."""
-    listed_per_offer: tuple[float, float] = (1.5, 1.2)
-    """On a merger's shortlist. The lower two save a fifth, and lose up to 0.006 on a long tail."""
+    listed_per_offer: float = 1.5
+    """On a merger's shortlist. 1.2 loses up to 0.006 on a long tail."""
 
     # The route by challengers. journal/challengers.md has the trials.
     challenged_picks: int = 2000
