@@ -7,3 +7,4 @@
 - **A second fault,** which the test found: with names in a script of three bytes a character, no import could begin. The limit on a request was etcd's, but was applied after base64 had added a third.
 - **Test.** `tests/data/test_wide_imports.py`, and `test_a_transaction_reads_a_long_range_whole_and_at_one_moment` in `tests/catalog/test_etcd.py`.
 - **Cost.** Beside 100 such imports, each seal and snapshot reads 20 MB or more from etcd. A snapshot that loses a race makes one more trip.
+- **Open.** Each such import keeps about 0.7 MB in the catalog, which the steward's rounds read again and again. On cores with a load of ten each, etcd fell behind at 23 imports. Storing a schema once would cure that, but needs a new format.
