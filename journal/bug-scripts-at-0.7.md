@@ -111,5 +111,5 @@ Three crashes under an ASCII locale were in the script that printed the values. 
 
 ### The 24 expected failures
 
-One has been fixed: a match's CSV answer that fits two collections is now refused until it is linked. The others were sorted into [open bugs](../docs/bugs.md) and [limits](../docs/limits.md).
+One has been fixed: a match's CSV answer that fits two collections is now refused until it is linked. The others were sorted into open bugs and [limits](../docs/limits.md).
 A limit is what no program could tell from its input, what lies beyond the promised faults and cannot be mended, or a stated cost in quality. The one in `test_bursts.py` is on neither page, since it makes bare calls to etcd that no request can.
