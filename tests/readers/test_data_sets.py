@@ -127,3 +127,10 @@ def test_deltas_own_data_set_has_just_its_rows():
     for given in table.open().to_pyarrow_dataset(), ds.dataset(table.open().file_uris(), partitioning="hive"):
         assert_same(given, table.read())
         assert medoid.select(given, 2).points == 6
+
+
+def test_a_data_set_of_buffers_is_read():
+    pq.write_table(points(range(10)), saved := pa.BufferOutputStream())
+    fragment = ds.ParquetFileFormat().make_fragment(saved.getvalue())
+    dataset = ds.FileSystemDataset([fragment], fragment.physical_schema, fragment.format)
+    assert len(medoid.Points(dataset)) == len(medoid.Points.read(dataset)) == 10

@@ -56,6 +56,16 @@ def test_create_or_replace_makes_no_other_table(shared, load, ids, as_object):
     assert ids() == list(range(9))
 
 
+def test_nor_does_it_once_the_log_has_been_cleaned(shared, load, ids):
+    load((table := Delta(shared / "t", points(range(10)))).path)
+    table.library.DeltaTable.create(table.path, points([0]).schema, mode="overwrite")
+    table.append(points(range(9), 1))
+    (opened := table.open()).create_checkpoint()
+    for name in (shared / "t/_delta_log").glob("0" * 19 + "[01].json"):  # as its cleanup does
+        name.unlink()
+    assert (opened.version(), load(table.path).deleted, ids()) == (2, 1, [*range(9)])
+
+
 @each_kind
 def test_replace_means_every_table_that_was_in_that_place(client, name, shared, load, ids, kind):
     load(kind(shared / "other", points([99])).path)

@@ -71,7 +71,9 @@ class _Store(ArrowFSWrapper):  # type: ignore[misc]
 def is_of_files(value: Any) -> bool:
     """Whether its rows are those of its files, with no filter."""
     try:
-        return type(value) is ds.FileSystemDataset and bool(value.files) and value.get_fragments() is not None
+        return (
+            type(value) is ds.FileSystemDataset and _has_places(value) and value.get_fragments() is not None
+        )
     except ValueError:
         return False
 
@@ -91,7 +93,7 @@ def refuse_tables_files(value: Any, advice: str) -> None:
     """As for files that are named one by one."""
     for child in value.children if isinstance(value, ds.UnionDataset) else ():
         refuse_tables_files(child, advice)
-    if isinstance(value, ds.FileSystemDataset) and value.files:
+    if _has_places(value):
         filesystem, paths = _places(value)
         files = listing.side_by_side(filesystem, lambda path: _looked_up(filesystem, path), paths)
         refuse_logged_table(files, advice, set(files))
@@ -99,10 +101,15 @@ def refuse_tables_files(value: Any, advice: str) -> None:
 
 def _name(value: Any) -> str:
     """With the address of a file, by which a store's failure is told from a damaged file."""
-    if not (isinstance(value, ds.FileSystemDataset) and value.files):
+    if not _has_places(value):
         return type(value).__name__
     filesystem, paths = _places(value)
     return f"the data set of {name_of(filesystem, paths[0])}"
+
+
+def _has_places(value: Any) -> bool:
+    """One that is made of buffers has no filesystem, and Arrow crashes when it is asked for that."""
+    return isinstance(value, ds.FileSystemDataset) and bool(value.files) and "<Buffer>" not in value.files
 
 
 def _places(dataset: Any) -> tuple[Any, list[str]]:

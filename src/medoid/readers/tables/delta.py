@@ -92,10 +92,14 @@ class Delta(Table):
         if not self.pieces:
             self.pieces = [Piece.at(places.filesystem, root, location, "", ParquetRows.none(schema))]
 
-    def continues(self, version: str, signs: Sequence[str]) -> bool:
-        """CREATE OR REPLACE gives the table a new ID, and keeps its history."""
+    def continues(self, version: str, signs: Sequence[str]) -> bool | None:
+        """CREATE OR REPLACE gives the table a new ID, and keeps its history until the log is cleaned."""
+        if self.signs == list(signs):
+            return True
         with by_library("Delta", self.at.location):
-            return self.signs == list(signs) or [digest(self._id_at(int(version)))] == list(signs)
+            if (then := self._id_at(int(version))) is None and int(version) < int(self.at.version):
+                return None
+        return [digest(then)] == list(signs)
 
 
 def id_in_log(url: str, version: int, storage_options: Any = None) -> str | None:
