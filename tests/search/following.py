@@ -206,7 +206,7 @@ class Follower:
                     model[each] = {_written(row, *more, last) for row in model.get(each, {Row()})}
                 continue
             for each in model.keys() | event.rows.keys():
-                outcomes = (_imported(row, each, event, last) for row in model.get(each, {Row()}))
+                outcomes = (_imported(row, each, event, last, self._kind) for row in model.get(each, {Row()}))
                 model[each] = set().union(*outcomes)
             last[event.table] = event
         found = column(self._collection)
@@ -219,11 +219,12 @@ def _written(row, v, is_purge, followed):
     return Row(v, None, frozenset(followed) if is_purge else row.barred)
 
 
-def _imported(row, row_id, run, last):
+def _imported(row, row_id, run, last, kind):
     before, is_barred = last.get(run.table), run.table in row.barred
-    if row.barred and not (before or is_barred):  # a table that takes another's place may take its bars
+    # A table that takes another's place may take its bars.
+    if row.barred and not (before or is_barred) and (run.replace or kind is Lance):
         heirs = row._replace(barred=frozenset()), row._replace(barred=row.barred | {run.table})
-        return set().union(*(_imported(each, row_id, run, last) for each in heirs))
+        return set().union(*(_imported(each, row_id, run, last, kind) for each in heirs))
     written = row if is_barred else Row(run.rows.get(row_id), run.table, row.barred)
     if row_id in run.rows:
         whole = written
