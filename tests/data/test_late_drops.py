@@ -10,6 +10,7 @@ import pytest
 
 from medoid.api import headers
 from medoid.api.collections import BeginImport
+from tests.support.annotating import begin_purge
 from tests.support.bare_http import answered
 from tests.support.importing import column
 
@@ -78,3 +79,13 @@ def test_a_late_entry_does_not_bring_a_purged_id_back(cluster, points, entry):
     assert (late(), column(unique, "representative")) == (412, {1: 1})
     unique.insert([8], representative=[1])
     assert column(unique, "representative") == {1: 1, 8: 1}
+
+
+@pytest.mark.parametrize("entry", [{"id": 7, "representative": 1}, {"id": 8, "representative": 7}])
+def test_nor_does_one_that_arrives_before_the_steward(cluster, steward, points, entry):
+    (unique := points.annotate(f"{points.name}.unique")).insert([1], representative=[1])
+    late = held_back(cluster, "POST", f"{unique.name}/rows", {"rows": [entry]})
+    begin_purge(points, [7])
+    status = late()
+    steward.until()
+    assert (status, column(unique, "representative")) == (412, {1: 1})

@@ -92,7 +92,7 @@ class Entries:
             if each.uid in left or each.uid in stored.record.followed or each.uid in (so_far or ()):
                 continue
             try:
-                if each.stored and so_far is None:  # or an insert from before the purge could land after it
+                if each.stored and so_far is None:  # it may have been linked since the purge began
                     await self._data.intake.overtaking.outdate_requests(each.uid)
                 for part in await self._find(stored.record, each):
                     stored = await self._follow(stored, each, part)

@@ -20,6 +20,7 @@ from medoid.catalog.data import BLOBS, COLLECTIONS, HEADS, Collection, File, Rec
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.holds import HOLDS, Identity, Label, decode_hold
 from medoid.catalog.layout import digest_of
+from medoid.catalog.links import columns_reached, each_link
 from medoid.catalog.purges import (
     ERASED_BY,
     FINISHED_PURGES,
@@ -27,6 +28,7 @@ from medoid.catalog.purges import (
     PURGED_LISTS,
     PURGES,
     RECORD_KEY,
+    Aim,
     Purge,
     erased_by,
     ids_name,
@@ -42,7 +44,7 @@ from medoid.coordinator.data.writes.yielding import STARTING, CheckOutdated
 from medoid.coordinator.purge.reports import erase_reports
 from medoid.coordinator.purge.unreached import with_unreached
 from medoid.errors import Busy, NotFound, Unavailable
-from medoid.net.loops import every
+from medoid.net.loops import all_of, every
 from medoid.rows.ids import spelled_alike
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import arrange
@@ -127,6 +129,7 @@ class Purges:
         self._etcd = data.context.etcd
         self._blobs = data.blobs
         self._quota = data.quota
+        self._overtaking = data.intake.overtaking
         self._labels: Cache[Label] = Cache(500_000, lambda label: len(label.epochs) + 100)
 
     async def check_allowed(self) -> None:
@@ -158,6 +161,7 @@ class Purges:
     ) -> AsyncIterator[Along]:
         """What the transaction that commits the delete must also do."""
         await self.check_allowed()
+        await self._outdate_entries(collection)
         key = f"{collection.uid}/{purge}"
         async with contextlib.AsyncExitStack() as stack:
             head = await HEADS.get(self._etcd, collection.uid)
@@ -179,6 +183,15 @@ class Purges:
             self._quota.tally(collection.owner, RECORD_BYTES * len(files))
             async with self._blobs.staged(files) as (in_time, named):
                 yield [*still_checked, *in_time], [*ops, *named]
+
+    async def _outdate_entries(self, collection: Collection) -> None:
+        """An entry that lands after the delete is spared, so none that was sent before this call may."""
+        aim = Aim(collection.name, collection.owner, frozenset())
+        await all_of(
+            self._overtaking.outdate_requests(each.record.uid)
+            for each in await COLLECTIONS.scan(self._etcd)
+            if not each.record.stage_of and columns_reached(each_link(each.record.links), aim)
+        )
 
     @contextlib.asynccontextmanager
     async def _beside_imports(
