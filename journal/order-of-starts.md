@@ -25,6 +25,8 @@ The cost is that a turn waits for the writes that hold a place, and new writes w
 four crowded cores, six writers contended for two IDs while the client of 0.7.0 detached six imports. All six started, in 5 to
 6 s each with the program's start. The writes' median went from 0.85 to 1.5 s meanwhile, and the slowest took 3 s.
 
+That cost was measured only with small writes, and was [far higher beside a slow upload](bugs/slow-insert-and-import-stall-all-writes.md).
+
 ## Claims
 
 A run is judged against the last finished claim of each name, and all the unfinished ones since. `was_replacing` is gone.

@@ -175,3 +175,22 @@ def test_a_commit_without_an_answer_ends_the_term():
     with pytest.raises(etcd.Unreachable):
         run(scene.serve("in doubt", [1], 10))
     assert run(scene.leader.decide(Commit([], [], []))) is None
+
+
+@pytest.mark.parametrize("seen", [UNSAID, 0])
+def test_no_write_waits_behind_a_turn_that_waits_for_a_slow_upload(seen):
+    scene = Scene(last_write=5)
+
+    async def play():
+        assert not await scene.serve("slow", [1], 0, upload=100)
+        slow = asyncio.create_task(scene.call("slow", [1], lambda: 100, upload=100))
+        turn = asyncio.create_task(scene.serve("turn", [], seen))
+        await asyncio.sleep(1)
+        assert await scene.call("new", [2], lambda: 0.1) == 1
+        assert not await scene.serve("idle", [3], 0)
+        assert await scene.call("idle", [3], lambda: 0.1) == 1
+        assert now() < 2
+        assert (await slow, await turn) == (1, seen == UNSAID)
+
+    run(play())
+    assert list(scene.receipts) == ["new", "idle", "slow", *["turn"] * (seen == UNSAID)]

@@ -85,6 +85,11 @@ class _Turn(NamedTuple):
     seconds: float
 
 
+def _time_for(mark: Mark) -> float:
+    """The seconds that its next copy is likely to need."""
+    return mark.upload + len(mark.hashes) / 8 / _CHECKED
+
+
 class WriteLeader:
     """Of one collection, for one term. Each of its transactions requires that the term lasts.
 
@@ -161,9 +166,18 @@ class WriteLeader:
         return outcome.succeeded
 
     async def _wait(self, mark: Mark) -> Verdict:
+        # All others wait behind a write of every ID, so it stays out of the line while that would be long.
+        while not (mark.hashes or self.has_ended or mark.name in self._lined_up) and (
+            slow := next((each for each in self._line.places if each.is_slow), None)
+        ):
+            await slow.has_left.wait()
+        if self.has_ended:
+            return Verdict(self._etcd.revision, [True])
         if is_first := mark.name not in self._lined_up:
-            self._lined_up[mark.name] = Place(mark.hashes, mark.stage)
-            self._line.join(self._lined_up[mark.name], _SENDER)
+            place = self._lined_up[mark.name] = Place(mark.hashes, mark.stage)
+            takes_long = _time_for(mark) > _SHORTEST_TURN / 2 or mark.name in self._unused_turns
+            place.is_slow = mark.seen != UNSAID and takes_long
+            self._line.join(place, _SENDER)
         place = self._lined_up[mark.name]
         await place.is_called.wait()
         if self.has_ended:
@@ -185,7 +199,7 @@ class WriteLeader:
     def _begin_turn(self, mark: Mark, place: Place) -> None:
         """It lasts twice what the next copy is likely to need. A copy that was given up wastes all of it."""
         loop = asyncio.get_running_loop()
-        now, seconds = loop.time(), _SHORTEST_TURN + 2 * (mark.upload + len(mark.hashes) / 8 / _CHECKED)
+        now, seconds = loop.time(), _SHORTEST_TURN + 2 * _time_for(mark)
         missed = self._unused_turns.get(mark.name)
         if missed and mark.seen >= missed.revision:
             most = _MOST_GROWTH * missed.seconds + 2 * mark.size / SLOWEST_UPLOAD
@@ -225,3 +239,4 @@ class WriteLeader:
         self.has_ended = True
         for place in self._line.places:
             place.is_called.set()
+            place.has_left.set()

@@ -22,6 +22,9 @@ class Place:
         self.turn = 0
         """Once its turn has come, a revision later than its arrival and than all that it waited for."""
         self.is_called = asyncio.Event()
+        self.is_slow = False
+        """Its turn will be long, since its sender must upload it again."""
+        self.has_left = asyncio.Event()
 
     def is_rival_of(self, other: "Place") -> bool:
         if self._stage and self._stage == other._stage:
@@ -60,6 +63,7 @@ class WriteLine:
         if place.holders or place not in self.places:
             return
         self.places.remove(place)
+        place.has_left.set()
         due = set[Place]()
         for each in self._waiting:
             each.ahead.discard(place)
