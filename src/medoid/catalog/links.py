@@ -6,6 +6,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from medoid.catalog.data import Collection, Recipe, Relative
+from medoid.catalog.etcd import Etcd
 from medoid.catalog.purges import EVERY_EPOCH, Aim
 from medoid.catalog.tables import InBackup, Table
 from medoid.rows.annotating import within_epochs
@@ -39,19 +40,43 @@ def with_links(annotation: Collection, links: Iterable[Relative]) -> Collection:
     return replace(annotation, matched_against=as_one(listed))
 
 
-def after_update(annotation: Collection, recipe: Recipe | None, epoch: int) -> Collection:
-    """An update against other rows writes every entry anew from `epoch` on, so the last job's links end."""
+async def declared_for(store: Etcd, annotation: Collection) -> list[Relative]:
+    """They change only with its record."""
+    known = await DECLARED.get(store, annotation.uid)
+    return known.record if known else []
+
+
+def with_sets(annotation: Collection, recipe: Recipe, sets: Sequence[Relative]) -> Recipe:
+    """An update against the same rows keeps the entries, and so takes over the last job's links."""
+    is_same = annotation.recipe and annotation.recipe.set_digest == recipe.set_digest
+    kept = [each.whole for each in _of_last_job(annotation)] if is_same else []
+    return replace(recipe, sets=list(dict.fromkeys([*sets, *kept])))
+
+
+def _of_last_job(annotation: Collection) -> list[Relative]:
+    if not (last := annotation.recipe):
+        return []
+    name, unended = (
+        (last.against or "").partition("@")[0],
+        (it for it in links_of(annotation) if not it.until),
+    )
+    return [each for each in unended if (each.name == name if last.sets is None else each.whole in last.sets)]
+
+
+def after_update(
+    annotation: Collection, recipe: Recipe | None, epoch: int, declared: Sequence[Relative]
+) -> Collection:
+    """An update against other rows writes every entry anew from `epoch` on, so the last job's links end.
+
+    Those that a user has `declared` too stay, since the other rows may be files with the same IDs.
+    """
     if not (recipe and recipe.sets is not None and (last := annotation.recipe)):
         return annotation
     if last.set_digest == recipe.set_digest:
         return with_links(annotation, (each for each in recipe.sets if not _is_open(annotation, each)))
-
-    def has_ended(link: Relative) -> bool:
-        named = link.name == (last.against or "").partition("@")[0]
-        was_used = named if last.sets is None else link.whole in last.sets
-        return was_used and not link.until and link.whole not in (recipe.sets or ())
-
-    earlier = [replace(each, until=epoch) if has_ended(each) else each for each in links_of(annotation)]
+    staying = {*recipe.sets, *declared, *(replace(each, uid="") for each in declared)}
+    ended = [each for each in _of_last_job(annotation) if each.whole not in staying]
+    earlier = [replace(each, until=epoch) if each in ended else each for each in links_of(annotation)]
     new = [replace(each, since=epoch) for each in recipe.sets if not _is_open(annotation, each)]
     return replace(annotation, matched_against=as_one([*new, *earlier]))
 

@@ -26,7 +26,7 @@ from medoid.catalog.data import (
     name_bucket,
 )
 from medoid.catalog.etcd import Entry, Etcd, Op
-from medoid.catalog.links import DECLARED, DECLARED_CHANGED, as_one, with_links
+from medoid.catalog.links import DECLARED, DECLARED_CHANGED, as_one, declared_for, with_links
 from medoid.catalog.segment_names import OLD_SEGMENTS
 from medoid.catalog.tables import Stored
 from medoid.catalog.used_names import joined
@@ -201,12 +201,12 @@ class Collections:
         if not (other := (await Lineage.read(self._etcd)).relative(name, uid)):
             raise NotFound(f"there is no collection {name!r}")
         while True:
-            new, known = with_links(stored.record, [other]), await DECLARED.get(self._etcd, stored.record.uid)
-            if new == stored.record:
+            new, known = with_links(stored.record, [other]), await declared_for(self._etcd, stored.record)
+            if new == stored.record and other in known:
                 return
             if new.least_format > 7:
                 await require_upgrade()
-            declared = list(dict.fromkeys([*(known.record if known else ()), other]))
+            declared = list(dict.fromkeys([*known, other]))
             ops = [COLLECTIONS.put(stored.key, new), DECLARED.put(new.uid, declared)]
             await self._etcd.txn([COLLECTIONS.unchanged(stored)], [*ops, DECLARED_CHANGED.put("", True)])
             stored = await self.get(stored.key, new.uid)

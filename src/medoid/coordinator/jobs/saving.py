@@ -13,7 +13,7 @@ from medoid.catalog.data import COLLECTIONS, SNAPSHOTS, Collection, Import, Judg
 from medoid.catalog.etcd import Compare, Op, permitted_by
 from medoid.catalog.jobs import JobRecord, snapshot_keys, still_running
 from medoid.catalog.layout import digest_of
-from medoid.catalog.links import lacking
+from medoid.catalog.links import lacking, with_sets
 from medoid.catalog.tables import Stored
 from medoid.catalog.tokens import permit_of
 from medoid.coordinator import upgrade
@@ -68,7 +68,7 @@ class Saving:
         if lacking(annotation, sets := await _against(data, record)):
             await upgrade.require_finished(data.context, "an update against another collection", to=8)
         if await upgrade.is_finished(data.context, to=8):
-            recipe = replace(recipe, sets=sets)
+            recipe = with_sets(annotation, recipe, sets)
         # An update's own --allow-unjudged is for that update alone.
         recipe = replace(recipe, allow_unjudged=bool(follows.recipe and follows.recipe.allow_unjudged))
         readable = {each.record.epoch for each in await data.snapshots.stored(record.collection_uid)}

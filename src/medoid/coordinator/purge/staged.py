@@ -8,7 +8,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.catalog.data import COLLECTIONS, IMPORTED_TABLES, IMPORTS, Collection, Import
-from medoid.catalog.links import after_update, columns_reached, each_link
+from medoid.catalog.links import after_update, columns_reached, declared_for, each_link
 from medoid.catalog.purges import BARS, PURGES, Purge
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.imports.bars import bar_from_annotation, bar_from_tables
@@ -134,8 +134,10 @@ class Staged:
         aim, reached = (await Lineage.read(self._etcd)).aim_of(stored.record, stored.created), []
         for annotation, imports in found:
             by_columns = defaultdict[tuple[str, ...], list[Stored[Import]]](list)
+            declared = await declared_for(self._etcd, annotation)
             for each in imports:  # an update's commit may change the links
-                after = after_update(annotation, each.record.judged.recipe if each.record.judged else None, 1)
+                recipe = each.record.judged.recipe if each.record.judged else None
+                after = after_update(annotation, recipe, 1, declared)
                 by_columns[tuple(open_columns(columns_reached(each_link(after.links), aim)))].append(each)
             reached += [_Reached(annotation, list(its), some) for its, some in by_columns.items() if its]
         return reached

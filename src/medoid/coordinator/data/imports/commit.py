@@ -31,7 +31,7 @@ from medoid.catalog.data import (
 )
 from medoid.catalog.etcd import Compare, Op, only_if
 from medoid.catalog.fallbacks import FALLBACKS
-from medoid.catalog.links import after_update
+from medoid.catalog.links import after_update, declared_for
 from medoid.catalog.losses import BLOCKED
 from medoid.catalog.purges import BARS, PURGES, ids_name
 from medoid.catalog.segment_names import OLD_SEGMENTS
@@ -340,9 +340,8 @@ class Commits:
         if running.judged and (not old.judged or old.judged.bare != running.judged.earlier[-1]):
             raise stages.updated_meanwhile(old.name)
         if judged := running.judged or (running.creates and old.judged):
-            new = replace(
-                after_update(new, judged.recipe, before + 1), judged=judged.committed(before, epoch)
-            )
+            new = after_update(new, judged.recipe, before + 1, await declared_for(self._etcd, old))
+            new = replace(new, judged=judged.committed(before, epoch))
         put = COLLECTIONS.put(new.name, new)
         if stored:
             return new, COLLECTIONS.unchanged(stored), [put] * (new != old)
