@@ -5,10 +5,14 @@ import shutil
 import time
 
 import pytest
+from msgspec.structs import replace
 
+from medoid.catalog import etcd
+from medoid.catalog.departures import departing
 from medoid.coordinator.purge import service
 from medoid.coordinator.purge.memories import Memories
 from medoid.node import joining
+from tests.data.helpers import coordinator
 from tests.support.backups import back_up
 from tests.support.cluster import eventually
 from tests.support.purging import Crowd, nodes
@@ -199,3 +203,20 @@ def test_a_node_that_falls_silent_before_its_memory_is_cleared_is_named(world, c
     with world.everywhere():
         monkeypatch.setattr(Memories, "_release_ended_jobs", without_one)
     assert settled(crowd.purge(crowd.names[:40])) == ("waiting", ["node-4"])
+
+
+@pytest.mark.parametrize("after", ["its removal", "a restore"])
+async def test_a_machine_that_boots_unmounted_gets_no_other_name(cluster, after):
+    async with coordinator(cluster) as data:
+        members, store = data.context.members, data.context.etcd
+        await members.refresh()
+        was = replace(members.nodes["node-4"], name="m9-0", machine="m9", url="http://m9:1", disk="old")
+        was = replace(was, mount="/data", folder="/data/m9-0")
+        if after == "a restore":
+            await members.expect([was], [], etcd.at_revision("nothing", 0))
+        else:
+            await store.txn((), [departing(was)])
+        bare = replace(was, mount="/", disk="new")
+        assert await members.former_name(bare) == "m9"
+        assert await members.former_name(replace(bare, machine="m8", name="m8-0")) == ""
+        assert await members.former_name(replace(bare, folder="/srv/m9-0", url="http://other:1")) == ""

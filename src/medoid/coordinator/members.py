@@ -244,11 +244,16 @@ class Members:
     async def former_name(self, first: NodeInfo, _: object = None) -> str:
         if not self.is_rush:  # or each new machine would have all the members indexed again
             await self.refresh()
-        names = [
-            node.name
-            for node in (each.record for each in self._stored)
-            if node.machine == first.machine and node.name.endswith("-0") and node.has_address_of(first)
-        ]
+
+        def is_alike(node: NodeInfo) -> bool:
+            return node.machine == first.machine and node.name.endswith("-0")
+
+        members = [each.record for each in self._stored if is_alike(each.record)]
+        if not (names := [node.name for node in members if node.has_address_of(first)]):
+            # Under any other name, a machine that has not mounted its disk would be let in.
+            away = [node for node in members if not self.is_up(node.name)]
+            away += filter(is_alike, (each.record.node for each in await DEPARTED.scan(self._etcd)))
+            names = [node.name for node in away if first.lies_under_mount_of(node)]
         return (first.name if first.name in names else min(names, default="")).removesuffix("-0")
 
     async def is_displaced(self, node: Join, _: object = None) -> bool:
