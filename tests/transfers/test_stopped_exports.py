@@ -1,6 +1,7 @@
 """A purge deletes the files of the exports that had stopped before it, or names their folders."""
 
 import os
+import shutil
 import threading
 import time
 
@@ -128,3 +129,26 @@ def test_a_discard_takes_the_files_that_were_moved_up_before_the_stop(tmp_path):
     os.replace(tmp_path / "_unfinished" / folder.name(0), tmp_path / folder.name(0))
     folder.discard()
     assert not os.listdir(tmp_path)
+
+
+@pytest.mark.parametrize("mount_point", ["empty", "with the same folders"])
+def test_a_share_that_is_not_mounted_is_named_until_it_is(crowd, stop, tmp_path, mount_point):
+    transfer, share = stop(), tmp_path / "shared"
+    share.rename(tmp_path / "away")
+    (share if mount_point == "empty" else share / "out").mkdir(parents=True)
+    state = crowd.purge(crowd.names[:1])
+    assert settled(state) == ("waiting", [f"{transfer} in file://{share}/out"])
+    shutil.rmtree(share)
+    (tmp_path / "away").rename(share)
+    eventually(lambda: state()["state"] == "done", 60, "the purge")
+    assert not parts(tmp_path)
+
+
+@pytest.mark.parametrize("is_made_anew", [False, True])
+def test_a_folder_that_its_user_has_deleted_is_not_named(crowd, stop, tmp_path, is_made_anew):
+    stop()
+    (tmp_path / "new").mkdir()
+    shutil.rmtree(tmp_path / "shared/out")
+    if is_made_anew:
+        (tmp_path / "new").rename(tmp_path / "shared/out")
+    assert settled(crowd.purge(crowd.names[:1])) == ("done", [])

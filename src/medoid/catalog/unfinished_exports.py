@@ -7,6 +7,7 @@ from medoid.catalog.data import Relative
 from medoid.catalog.layout import digest_of
 from medoid.catalog.tables import InBackup, Table
 from medoid.catalog.transfers import Transfer
+from medoid.exporting.landmarks import Landmarks
 
 
 class Exported(msgspec.Struct, frozen=True):
@@ -23,6 +24,8 @@ class UnfinishedExport(msgspec.Struct, frozen=True, kw_only=True):
     contents: Contents
     """Without its attributes."""
     read: list[Exported]
+    landmarks: Landmarks | None = None
+    """Of a folder, unless the export began during the upgrade from release 0.7.0."""
     purged_in: list[str] = []
     """The collections whose purges need its files deleted."""
     is_stuck: bool = False

@@ -20,6 +20,7 @@ from typing import BinaryIO
 from medoid.api.export import MARKER, Contents, User
 from medoid.errors import Conflict, Forbidden
 from medoid.exporting.destination import DRAFTS, Destination
+from medoid.exporting.landmarks import Landmarks
 from medoid.exporting.stores import OF_ONE_MACHINE, plain_errors
 
 _CLAIM = ".claim-"
@@ -131,6 +132,18 @@ class Folder(Destination):
                         os.unlink(name, dir_fd=folder)
                 with suppress(FileNotFoundError):
                     os.unlink(MARKER, dir_fd=folder)
+
+    def landmarks(self) -> Landmarks:
+        if self._check:
+            self._check(self._path)
+        inodes, device, path = list[int](), None, Path(os.path.realpath(self._path))
+        with plain_errors(self.shown, OF_ONE_MACHINE if self._check else ()):
+            for each in path, *path.parents:
+                found = each.stat() if each.exists() else None
+                if found and found.st_dev != (device := device or found.st_dev):
+                    break
+                inodes.append(found.st_ino if found else 0)
+        return Landmarks(inodes, os.path.exists(path / DRAFTS / self._claim))
 
     def _is_marked(self, folder: int) -> bool:
         with (

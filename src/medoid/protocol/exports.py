@@ -3,6 +3,7 @@
 import msgspec
 
 from medoid.api.export import Contents, Count, User
+from medoid.exporting.landmarks import Landmarks
 from medoid.net.wire import Rpc
 from medoid.protocol.files import PartitionRef
 from medoid.protocol.transfers import Reach
@@ -43,6 +44,7 @@ WRITE_PARTS = Rpc("export.write", WriteParts, Count)
 PUBLISH = Rpc("export.publish", Target, type(None))
 WITHDRAW = Rpc("export.withdraw", Target, type(None))
 DISCARD = Rpc("export.discard", Target, type(None))
+LANDMARKS = Rpc("export.landmarks", Target, Landmarks)
 
 
 def table_bytes(partitions: PartitionRef) -> int:

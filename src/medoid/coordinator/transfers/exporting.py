@@ -9,13 +9,14 @@ from msgspec.structs import replace
 
 from medoid.api.export import UNFINISHED, Contents, Count, User, no_row_passes
 from medoid.api.jobs import Cited
-from medoid.api.locations import origin_of
+from medoid.api.locations import LOCAL, origin_of
 from medoid.catalog.data import Relative
 from medoid.catalog.transfers import RUNNING
 from medoid.catalog.unfinished_exports import UNFINISHED_EXPORTS, Exported, UnfinishedExport, under
 from medoid.coordinator.data.export import runs, selected
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.transfers.run import Run, without_report
+from medoid.coordinator.upgrade import is_finished
 from medoid.errors import BadRequest, Conflict, Error, NotFound, Unavailable
 from medoid.net.loops import all_of, first_of
 from medoid.net.wire import Rpc
@@ -23,6 +24,7 @@ from medoid.protocol.exports import (
     BEGIN,
     DISCARD,
     HOLDER,
+    LANDMARKS,
     PUBLISH,
     WITHDRAW,
     WRITE_PARTS,
@@ -129,10 +131,12 @@ class _Export:
     async def _note_begun(self) -> None:
         """Before the first row is written, so that purges find the files however it stops."""
         contents, read = self._request.contents, [self._snapshot, *self._snapshot.joined[1:]]
+        can_tell = self._request.folder.startswith(LOCAL) and await is_finished(self._context, to=8)
         export = UnfinishedExport(
             info=without_report(self._info),
             contents=replace(contents, schema=replace(contents.schema, attributes={})),
             read=[Exported(each.uid, each.digest, _kin_of(each)) for each in read],
+            landmarks=await _on_any_node(self._run, LANDMARKS, self._target) if can_tell else None,
         )
         await self._context.etcd.txn((), [UNFINISHED_EXPORTS.put(export.key, export)])
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import random
 import time
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -18,7 +19,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.transfers.locations import Locations
 from medoid.errors import Conflict, Error, Unavailable
 from medoid.net.loops import all_of
-from medoid.protocol.exports import DISCARD, Target
+from medoid.protocol.exports import DISCARD, LANDMARKS, Target
 
 _PATIENCE = 60.0  # seconds for one attempt
 _AGAIN_AFTER = 30.0
@@ -74,9 +75,16 @@ class Sweeper:
         if not urls:
             raise Unavailable("no node is running")
 
-        for url in urls if info.folder.startswith(LOCAL) else [random.choice(urls)]:
-            with contextlib.suppress(Conflict):  # the place is gone, or is another export's
-                await self._context.peers.call(url, DISCARD, target, timeout=_PATIENCE)
+        call, is_folder = partial(self._context.peers.call, timeout=_PATIENCE), info.folder.startswith(LOCAL)
+        is_seen = not is_folder
+        for url in urls if is_folder else [random.choice(urls)]:
+            if export.landmarks:
+                is_seen |= (await call(url, LANDMARKS, target)).is_place_of(export.landmarks)
+            with contextlib.suppress(Conflict):  # it is gone, or not mounted there, or another export's
+                await call(url, DISCARD, target)
+                is_seen |= not export.landmarks
+        if not is_seen:
+            raise Unavailable(f"no node finds {info.folder}: mount its disk or share")
 
 
 async def clear(store: etcd.Etcd, transfer: str) -> None:

@@ -12,6 +12,7 @@ from medoid.errors import Cancelled, Unavailable
 from medoid.exporting.bucket import Bucket
 from medoid.exporting.destination import Destination
 from medoid.exporting.folder import Folder
+from medoid.exporting.landmarks import Landmarks
 from medoid.exporting.parts import Parts
 from medoid.exporting.stores import UPLOAD_MEMORY, is_remote
 from medoid.net.wire import WithBulk
@@ -51,6 +52,10 @@ class Exporter:
 
     async def discard(self, target: Target, _: memoryview) -> None:
         await in_background(lambda: self._destination(target).discard())
+
+    async def landmarks(self, target: Target, _: memoryview) -> Landmarks:
+        place = await in_background(lambda: self._destination(target))
+        return await in_background(place.landmarks) if isinstance(place, Folder) else Landmarks()
 
     async def withdraw(self, target: Target, _: memoryview) -> None:
         await in_background(lambda: self._destination(target).withdraw())

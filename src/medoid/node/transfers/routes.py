@@ -31,6 +31,7 @@ def add_transfer_routes(app: web.Application, config: NodeConfig, shelf: Shelf, 
     serve(app, exports.WRITE_PARTS, exporter.write)
     serve(app, exports.PUBLISH, exporter.publish)
     serve(app, exports.DISCARD, exporter.discard)
+    serve(app, exports.LANDMARKS, exporter.landmarks)
     serve(app, exports.WITHDRAW, exporter.withdraw)
     readers = Readers(worker, board, config.memory)
     examiner = Examiner(shelf.peers, worker, readers)
