@@ -3,11 +3,11 @@
 import msgspec
 
 from medoid.api.export import Contents
+from medoid.api.landmarks import Landmarks
 from medoid.catalog.data import Relative
 from medoid.catalog.layout import digest_of
 from medoid.catalog.tables import InBackup, Table
 from medoid.catalog.transfers import Transfer
-from medoid.exporting.landmarks import Landmarks
 
 
 class Exported(msgspec.Struct, frozen=True):

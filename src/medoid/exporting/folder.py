@@ -18,9 +18,9 @@ from pathlib import Path
 from typing import BinaryIO
 
 from medoid.api.export import MARKER, Contents, User
+from medoid.api.landmarks import Landmarks
 from medoid.errors import Conflict, Forbidden
 from medoid.exporting.destination import DRAFTS, Destination
-from medoid.exporting.landmarks import Landmarks
 from medoid.exporting.stores import OF_ONE_MACHINE, plain_errors
 
 _CLAIM = ".claim-"

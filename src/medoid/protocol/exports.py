@@ -3,7 +3,7 @@
 import msgspec
 
 from medoid.api.export import Contents, Count, User
-from medoid.exporting.landmarks import Landmarks
+from medoid.api.landmarks import Landmarks
 from medoid.net.wire import Rpc
 from medoid.protocol.files import PartitionRef
 from medoid.protocol.transfers import Reach

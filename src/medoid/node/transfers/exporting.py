@@ -8,11 +8,11 @@ from functools import partial
 import pyarrow as pa
 
 from medoid.api.export import Count
+from medoid.api.landmarks import Landmarks
 from medoid.errors import Cancelled, Unavailable
 from medoid.exporting.bucket import Bucket
 from medoid.exporting.destination import Destination
 from medoid.exporting.folder import Folder
-from medoid.exporting.landmarks import Landmarks
 from medoid.exporting.parts import Parts
 from medoid.exporting.stores import UPLOAD_MEMORY, is_remote
 from medoid.net.wire import WithBulk
