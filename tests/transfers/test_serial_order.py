@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import medoid
+from medoid.coordinator.data.imports import followed, tables
 from medoid.errors import BadRequest, Unavailable
 from medoid.readers import repeats
 from tests.support.importing import by_either, column, left_unfinished
@@ -156,3 +157,18 @@ def test_overlapping_imports_of_a_table_equal_the_same_calls_in_turn(
         due = {one: due[one] for one in due.keys() - gone}
         due |= {} if kind == "delete" else dict.fromkeys(ids, (kind, now))
     assert rows() == {one: v for one, (_, v) in due.items()}
+
+
+def test_a_row_that_any_number_of_imports_have_skipped_is_deleted_in_the_end(
+    world, tmp_path, load, rows, monkeypatch
+):
+    with world.everywhere():
+        for module in followed, tables:
+            monkeypatch.setattr(module, "MOST_TURNS", 4)
+    load((table := Delta(tmp_path / "t", points([1, 2]))).path)
+    for v in range(1, 6):
+        table.overwrite(pa.concat_tables([without_vectors([1], v), points([2], v)]))
+        load(table.path, on_bad_row="skip")
+    assert rows() == {1: 0, 2: 5}
+    table.overwrite(points([2], 6))
+    assert (load(table.path).deleted, rows()) == (1, {2: 6})

@@ -95,7 +95,9 @@ async def succession_of(
     if is_unseen or (planned.adds_to and pieces != [planned.adds_to]):
         return Succession(is_baseless=True)
     # Turns that have ended are kept for a while, since a loss can bring their rows back.
-    kept = sorted({*turns, *as_files}) if planned.adds_to else turns[-MOST_TURNS // 2 :]
+    # A skipped row keeps its turn, however old that is.
+    earlier = turns if skips else turns[-MOST_TURNS // 2 :]
+    kept = sorted({*turns, *as_files}) if planned.adds_to else earlier
     whole = whole if planned.adds_to or skips else running.number
     record = ImportedTable(
         **asdict(new),
