@@ -297,9 +297,50 @@ def test_a_restore_knows_what_purges_have_taken_from_its_backup(start_cluster, t
     assert (set(scene.updated(folder)), set(entries(cluster, blocked))) == ({*range(20)}, {0, *range(10, 20)})
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells a purged entry from one that never was")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing tells a purged entry from one that never was"
+)
 def test_a_deleted_false_alarm_outlasts_a_purge_of_the_block_list(scene):
     scene.notes.insert(range(10), is_blocked=True)
     scene.match(with_=scene.notes.name, where="is_blocked is null")
     scene.review(), scene.notes.delete([0], purge=True)
     assert set(scene.updated()) == {0, *range(10, 20)} - {15}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing tells a purged entry from a deleted one"
+)
+def test_a_deleted_false_alarm_outlasts_a_purge_of_the_test_set(scene, tmp_path):
+    scene.client.export(scene.tests.name, folder := tmp_path / "tests")
+    scene.rows.match(folder, above=0.99, save_as=scene.leaks)
+    scene.review(), scene.tests.delete([0], purge=True)
+    assert 15 not in scene.updated(folder)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing tells a purged score from a missing one"
+)
+def test_an_edited_verdict_outlasts_a_purge_of_another_rows_score(copies):
+    copies.notes.insert([0, 100], stars=[5.0, 3.0])
+    copies.dedup(with_=copies.notes.name, prefer="stars")
+    copies.client.collection(copies.unique).insert([7, 107], kept=True, representative=[7, 107])
+    copies.notes.delete([0], purge=True)
+    copies.rows.dedup(update=copies.unique)
+    found = entries(copies.cluster, copies.unique)
+    assert (found[7]["kept"], found[107]["kept"]) == (True, True)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing tells a purged entry from a deleted one"
+)
+def test_a_deleted_false_alarm_outlasts_the_restore_of_a_purged_backup(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, coordinators=1)
+    scene = Scene(cluster, cluster.client(), "rows")
+    scene.notes.insert(range(10), is_blocked=True)
+    scene.match(with_=scene.notes.name, where="is_blocked is null"), scene.review()
+    back_up(cluster, tmp_path / "backup")
+    scene.notes.delete([0], purge=True)
+    lose_catalog_without(cluster)
+    cluster.run("catalog", "restore", tmp_path / "backup")
+    scene.rows = cluster.client().collection("rows")
+    assert 15 not in scene.updated()

@@ -1,5 +1,7 @@
 """A refresh on a cluster: by a job's ID or from a file, and beside deletes and purges."""
 
+import contextlib
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -99,6 +101,16 @@ def test_given_points_are_neither_stale_nor_dropped(cluster):
         with pytest.raises(BadRequest, match="had --given, and"):
             points.select(refresh=earlier, given_where="shelf = 9")
         assert points.select(refresh=earlier, given=[7]).given_points == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its result does not say that it had a list")
+def test_nor_is_the_list_of_a_result_of_release_7(cluster):
+    points = filled(cluster, "labelled-by-7")
+    points.insert([1], DATA[1:2], shelf=[9])
+    earlier = points.select(5, given=[7], given_where="shelf = 9")
+    earlier.given_list = None
+    with contextlib.suppress(BadRequest):  # asking for the list would be right too
+        assert points.select(refresh=earlier, given_where="shelf = 9").given_points == 2
 
 
 def test_a_named_snapshot_is_read_again_and_any_other_is_taken_anew(cluster):

@@ -72,3 +72,14 @@ async def test_a_segment_that_was_repaired_after_a_purge_outlives_a_later_merge(
         before, formers_of(tablet(lost=1, repaired=3), EPOCH)
     )
     assert await listed_after(tablet(lost=1), fallback) == ["old", "repaired"]
+
+
+_GIVEN_UP = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/rows-repaired-after-a-purge-are-given-up.md"
+)
+
+
+@pytest.mark.parametrize("last_before", [2, pytest.param(3, marks=_GIVEN_UP)])
+async def test_it_stays_though_it_has_epochs_from_before_the_outage(listed_after, last_before):
+    fallback = keeping(tablet(old=1, lost=3), base=replace(EMPTY, epoch=last_before))
+    assert await listed_after(tablet(lost=1, repaired=3), replace(fallback, erased=5)) == ["old", "repaired"]

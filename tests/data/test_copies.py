@@ -125,6 +125,14 @@ async def test_a_spare_comes_from_another_rack_if_that_has_one_that_works():
     assert await Nodes(targets, failing={"c1"}, silent={"c2"}).write(10) == on("a1", "b1", "a2")
 
 
+@pytest.mark.simulated
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a spare for a late copy may be in any rack")
+async def test_a_file_leaves_its_rack_though_the_others_are_slow():
+    targets = [Target(name, name, name, name[0]) for name in ("a1", "b1", "c1", "a2", "a3")]
+    holders, _ = await Nodes(targets, slow={"b1", "c1"}, delay=3).write(10)
+    assert len({name[0] for name in holders}) > 1
+
+
 async def test_two_nodes_of_one_machine_are_not_enough():
     with pytest.raises(Unavailable, match=r"2 machines: .*no room"):
         await Nodes(failing={"b1", "c1", "d1", "e1"}).write(10)

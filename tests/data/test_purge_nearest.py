@@ -185,3 +185,16 @@ def test_other_numbers_in_nearest_are_spared_until_its_owner_links_them(cluster,
     begin_purge(other, [1])
     steward.until()
     assert sorted(nearest_in(cluster, "leaks")) == [0, 2]
+
+
+def test_a_second_link_adds_to_the_first(cluster, steward):
+    images, exam, quiz = (Crowd(cluster, partitions=1) for _ in range(3))
+    leaks = images.points.annotate(f"{images.name}-leaks")
+    leaks.insert(images.names[:4], nearest=exam.names[:2] + quiz.names[:2])
+    for each in exam, quiz:
+        cluster.run("collection", "link", leaks.name, each.name)
+    for each, left in (exam, quiz.names[:2]), (quiz, quiz.names[1:2]):
+        each.purge(each.names[:1])
+        steward.until()
+        assert sorted(nearest_in(cluster, leaks.name)) == sorted([exam.names[1], *left])
+        assert not each.left_of(each.names[:1])

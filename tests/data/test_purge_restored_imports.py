@@ -4,6 +4,8 @@ import pytest
 
 from tests.data.helpers import Tracked
 from tests.support.backups import back_up, lose_catalog
+from tests.support.importing import column, left_unfinished
+from tests.support.stores import write_points
 
 pytestmark = pytest.mark.simulated
 
@@ -51,3 +53,28 @@ def test_nor_does_the_rerun_of_one_that_began_after_the_backup(cluster, tmp_path
     assert ids_after("another", [9]) == [9]
     assert ids_after("stopped", [1, 7, 8]) == [1, 8, 9]
     assert ids_after("stopped", [1, 7, 8]) == [1, 7, 8, 9]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/rerun-after-restore-undoes-purge.md"
+)
+@pytest.mark.parametrize("how", ["new collection", "changed input", "later purge", "later correction"])
+def test_the_rerun_of_one_that_the_backup_lacks_keeps_its_turn(cluster, tmp_path, how):
+    if how != "new collection":
+        cluster.client().create_collection("c", 8)
+    back_up(cluster, backup := tmp_path / "backup.json")
+    write_points(file := tmp_path / "a.parquet", range(3), v=[0] * 3)
+    with left_unfinished():
+        cluster.client().import_files("c", file)
+    if not how.startswith("later"):
+        cluster.client().collection("c").delete([1], purge=True)
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", backup)
+    if how == "changed input":
+        write_points(file, range(4), v=[0] * 4)
+    elif how == "later purge":
+        cluster.client().collection("c").delete([1], purge=True)
+    elif how == "later correction":
+        cluster.client().collection("c").insert([1], [[1.0] * 8], v=[7])
+    cluster.client().import_files("c", file)
+    assert column(cluster.client().collection("c")).get(1) == (7 if how == "later correction" else None)

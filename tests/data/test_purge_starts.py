@@ -9,10 +9,11 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
+from medoid import Client
 from medoid.api.collections import BeginImport
 from medoid.client import file_import
 from medoid.coordinator.purge.service import Purges
-from medoid.errors import Conflict
+from medoid.errors import Conflict, Forbidden
 from tests.support.annotating import begin_purge
 from tests.support.cluster import team_client
 from tests.support.importing import column
@@ -86,3 +87,31 @@ def test_another_teams_import_keeps_it(cluster, load):
 def test_one_with_its_own_placement_key_is_stopped(client, load):
     with pytest.raises(Conflict, match="placement key"):
         load(client, [7, 8], placement_key=5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the request names only the dropped ones")
+def test_a_purge_of_a_dropped_name_reaches_a_collection_made_since_its_look_up(
+    world, start_cluster, tmp_path, monkeypatch
+):
+    cluster = start_cluster(nodes=3, coordinators=1)
+    (client := cluster.client()).create_collection("c", 4).drop()
+    write_points(file := tmp_path / "rows.parquet", [7, 8], dim=4, v=[7, 8])
+
+    def then_import(*arguments, look_up=Client.dropped_collection):
+        found = look_up(*arguments)
+        client.import_files("c", file)
+        return found
+
+    with world.everywhere():
+        monkeypatch.setattr(Client, "dropped_collection", then_import)
+    (tmp_path / "ids.txt").write_text("7\n")
+    cluster.run("delete", "c", "--ids", tmp_path / "ids.txt", "--purge", "--allow-unmatched")
+    assert sorted(column(client.collection("c"))) == [8]
+
+
+@pytest.mark.xfail(strict=True, raises=Forbidden, reason="only the name's owner may give a turn back")
+def test_a_turn_is_given_back_after_another_team_has_taken_the_name(cluster, name):
+    call, path = team_client(cluster)._transport.call, f"/v1/collections/{name}"
+    turn = call("POST", f"{path}/turns", message={})["import_id"]
+    cluster.client().create_collection(name, 4)
+    call("DELETE", f"{path}/turns/{turn}")

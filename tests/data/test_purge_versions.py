@@ -199,6 +199,20 @@ def test_during_an_upgrade_only_the_entries_with_a_purged_value_wait(cluster, st
     assert column(notes, HEAD) == {}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format 7 cannot tell the versions apart")
+def test_entries_that_are_written_while_it_is_erasing_stay_during_an_upgrade(world, steward, rows, notes):
+    async def laggards(_, to):
+        return ["laggard"] * (to == 8)
+
+    with pytest.MonkeyPatch.context() as patch:
+        with world.everywhere():
+            patch.setattr(upgrade, "_finish", laggards)
+        begin_purge(rows, [3])
+        notes.insert([3], representative=[5])
+        steward.until()
+    assert column(notes, HEAD) == {1: 0, 2: 0, 3: 5}
+
+
 class TestWithARestore:
     @pytest.fixture
     def cluster(self, start_cluster):

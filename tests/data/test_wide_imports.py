@@ -6,6 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from medoid.catalog.backups import read_collections
+from medoid.errors import TooLarge
 from tests.data.helpers import coordinator
 
 pytestmark = pytest.mark.simulated
@@ -42,3 +43,11 @@ async def test_unfinished_imports_whose_records_pass_one_reply_hold_nothing_up(c
     async with coordinator(cluster) as data:
         (saved,) = await read_collections(data.context.etcd)
     assert len(saved.imports) == len(points.imports()) == STOPPED - 1
+
+
+@pytest.mark.xfail(strict=True, raises=TooLarge, reason="the import's record has each name several times")
+def test_the_longest_names_that_are_allowed_can_be_imported(cluster, tmp_path):
+    names = [chr(0x20000 + number) * 256 for number in range(256)]
+    columns = {"id": [0], "vector": [np.float32([0, 1])]} | dict.fromkeys(names, (0.5,))
+    pq.write_table(pa.table(columns), path := tmp_path / "a.parquet")
+    assert cluster.client().import_files("widest", path).rows == 1

@@ -69,3 +69,12 @@ def test_its_verdicts_are_not_read_for_rows_that_come_later(start_cluster):
         photos.select(1, **asked)
     assert photos.select(1, with_="unique", where=f"kept and id < {new}").points == kept
     assert photos.select(1, with_="unique", given_where="kept").given_points == kept
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="they do not say which rows they judged")
+def test_nor_for_rows_that_are_written_again(start_cluster):
+    cluster = reopen(start_cluster(nodes=folder.NODES, coordinators=1), FOLDER, job_ttl=FOR_EVER)
+    photos = cluster.client().collection("photos")
+    photos.insert(sorted(KNOWN)[5:7], np.ones((2, photos.schema.dim), "f4"))  # now copies of each other
+    with pytest.raises(medoid.Conflict, match="no verdict"):
+        photos.select(1, with_="unique", where="kept")

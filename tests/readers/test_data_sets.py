@@ -1,8 +1,10 @@
 """A data set of Arrow's is read as its files are by their paths."""
 
+import contextlib
 import os
 from pathlib import Path
 
+import polars
 import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.fs
@@ -134,3 +136,13 @@ def test_a_data_set_of_buffers_is_read():
     fragment = ds.ParquetFileFormat().make_fragment(saved.getvalue())
     dataset = ds.FileSystemDataset([fragment], fragment.physical_schema, fragment.format)
     assert len(medoid.Points(dataset)) == len(medoid.Points.read(dataset)) == 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such an object does not tell its files")
+@pytest.mark.parametrize("kind", ["Scanner", "LazyFrame"])
+def test_a_scan_of_a_tables_loose_files_gives_no_deleted_row(kind):
+    Delta("t", points(range(10))).delete("id < 4")
+    files = sorted(map(str, Path("t").glob("*.parquet")))
+    given = ds.dataset(files).scanner() if kind == "Scanner" else polars.scan_parquet(files)
+    with contextlib.suppress(BadRequest):  # a refusal would be right too
+        assert set(read(given)[ID].to_pylist()) == set(range(4, 10))

@@ -193,7 +193,11 @@ def test_an_import_that_an_upgrade_has_ended_undoes_nothing_unasked(
     assert (load().known_files, rows()) == (2, dict.fromkeys([1, 2, 5, 6], 1))
 
 
-@pytest.mark.xfail(strict=True, reason="of a large input, only a sample of a large file's IDs is compared")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="of a large input, only a sample of a large file's IDs is compared",
+)
 def test_a_correction_that_a_large_file_withdraws_is_not_passed_over(shared, load, monkeypatch):
     monkeypatch.setattr(repeats, "_SAMPLE", 4)
     monkeypatch.setattr(repeats, "_WHOLE", 10)
@@ -205,7 +209,11 @@ def test_a_correction_that_a_large_file_withdraws_is_not_passed_over(shared, loa
         load()
 
 
-@pytest.mark.xfail(strict=True, reason="nothing records that one table has replaced the rows of another")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="nothing records that one table has replaced the rows of another",
+)
 def test_a_row_that_another_table_has_replaced_and_deleted_comes_back(shared, load, rows):
     first, second = Delta(shared / "a", points([1, 2])), Delta(shared / "b", points([2, 3], 1))
     for table in first, second:

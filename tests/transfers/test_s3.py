@@ -1,6 +1,7 @@
 """Against a real S3 server on loopback."""
 
 import os
+from contextlib import suppress
 from functools import partial
 from unittest import mock
 
@@ -105,6 +106,22 @@ def test_an_unfinished_export_in_a_bucket_is_neither_read_nor_mixed_with_another
     with mock.patch.object(first.destination, "_is_marked", replaced), pytest.raises(medoid.Conflict):
         first.write()  # it was paused just before its upload
     assert other.is_in(pq.read_table(root, filesystem=s3))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an upload cannot be called back")
+def test_an_upload_that_outlasts_a_purges_sweeps_leaves_no_file(s3, name):
+    root = f"bucket/{name}"
+    slow, sweeper = (Steps(partial(Bucket, root, store=s3, root=root), 0) for _ in range(2))
+    found, is_marked = slow.destination.begin(), slow.destination._is_marked
+
+    def then_swept():
+        was_marked = is_marked()
+        sweeper.destination.discard(), sweeper.destination.discard()
+        return was_marked
+
+    with mock.patch.object(slow.destination, "_is_marked", then_swept), suppress(medoid.Conflict):
+        slow.write(found)
+    assert not [each for each in s3.ls(root, refresh=True) if "part-" in each]
 
 
 @pytest.mark.parametrize("partitions", [2, 3])

@@ -2,10 +2,13 @@
 
 from functools import partial
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 from medoid.catalog.purges import BARS
+from medoid.coordinator import upgrade
+from tests.support.annotating import begin_purge
 from tests.support.backups import back_up, lose_catalog
 from tests.support.cluster import eventually
 from tests.support.importing import by_either, column, left_unfinished
@@ -97,3 +100,69 @@ def test_it_stays_out_after_a_restore(start_cluster, tmp_path, is_backup_later):
     for _ in range(2):
         cluster.run("import", "c", table.path)
         assert sorted(column(cluster.client().collection("c"))) == [0, 2, 3]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a table's bar covers only the entries' own IDs"
+)
+@pytest.mark.parametrize("naming", ["representative", "nearest"])
+def test_it_stays_out_of_the_columns_of_an_annotation_that_follows_a_table(client, name, shared, naming):
+    (rows := client.create_collection(name, 8)).insert(points(range(3)))
+    (tests := client.create_collection(f"{name}-tests", 8)).insert(points(range(3)))
+    table = Delta(shared / "t", pa.table({"id": [0, 2], naming: [1, 2]}))
+    client.import_files(notes := f"{name}-notes", table.path, annotates=name)
+    if naming == "nearest":
+        client.collection(notes).link(tests.name)
+    (tests if naming == "nearest" else rows).delete([1], purge=True)
+    client.import_files(notes, table.path, annotates=name)
+    assert column(client.collection(notes), naming) == {2: 2}
+
+
+class TestWithASlowSteward:
+    @pytest.fixture
+    def cluster(self, start_cluster):
+        return start_cluster(nodes=3, coordinators=1)
+
+    @pytest.fixture
+    def client(self, cluster):
+        return cluster.client()
+
+    @pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="an annotation is barred only by the erasing"
+    )
+    def test_it_stays_out_of_an_annotation_from_the_start(self, client, name, steward, tmp_path):
+        (rows := client.create_collection(name, 8)).insert(points(range(3)))
+        scores = Delta(tmp_path / "t", points(range(3), 3).drop_columns("emb"))
+        load = partial(client.import_files, notes := f"{name}-notes", scores.path, annotates=name)
+        load()
+        begin_purge(rows, [1])
+        load()
+        steward.until()
+        assert column(client.collection(notes)) == {0: 3, 2: 3}
+
+    @pytest.mark.parametrize(
+        "follower",
+        [
+            "rows",
+            pytest.param(
+                "notes",
+                marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="its bar needs format 8"),
+            ),
+        ],
+    )
+    def test_a_purge_during_an_upgrade_lasts(self, world, client, steward, tmp_path, follower):
+        async def laggards(_, to):
+            return ["laggard"] * (to == 8)
+
+        load = partial(client.import_files, "rows", Delta(tmp_path / "t", points(range(3))).path)
+        load()
+        if follower == "notes":
+            scores = Delta(tmp_path / "scores", points(range(3)).drop_columns("emb"))
+            (load := partial(client.import_files, "notes", scores.path, annotates="rows"))()
+        with pytest.MonkeyPatch.context() as patch:
+            with world.everywhere():
+                patch.setattr(upgrade, "_finish", laggards)
+            begin_purge(client.collection("rows"), [1])
+            steward.until()
+        load()
+        assert sorted(column(client.collection(follower))) == [0, 2]
