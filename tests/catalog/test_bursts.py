@@ -31,7 +31,7 @@ async def burst(store):
     return await asyncio.gather(*(store.call("kv/txn", {}) for _ in range(BURST)), return_exceptions=True)
 
 
-@pytest.mark.xfail(reason="all the calls of a burst are late together")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all the calls of a burst are late together")
 async def test_a_burst_that_outlasts_the_patience_is_served_whole(clock):
     turns = itertools.count()
 
