@@ -48,3 +48,13 @@ On a small instance the offers then come with 0.96 of their gain, for 0.91.
 | depth 3, 6.2 visits, and a shortlist of 1.5 | 1.036 | 173 | 11.7M |
 
 We kept the last, but with 5.2 visits, since bytes bound a large job. A depth of 2.5 would round to the same ceilings as 2 here. Jobs with up to 2M sampled rows keep a depth of 2.
+
+## A second generator still misses
+
+`Documents(3_200_000, 768, 112)`, whose clusters overlap, was run only after the numbers were fixed. **It has 0.975 of 0.6.0's gain,** for 70 and 164 CPU s in leaves and mergers, where 0.6.0 took 126 and 493.
+No saving was undone on it. The search for edges is the first suspect, since 0.6.0 gave it three times the pairs.
+
+## Not measured
+
+The machine was too busy for the exact value of a whole job, and for times in turns with 0.7.0. So the limit of a tenth more time is not checked. Nor was the full size run, whose root may get up to 1.8 times the edges.
+The panel's `widetopics-k50000` has no stored figures yet, and its other long jobs were not run again.

@@ -6,3 +6,4 @@
 - **Fix.** A merger keeps the edges that its shortlist's search found, beside those of the second search. A large job's ceilings are higher, a row makes 0.85 of the usual visits for 0.73, and the shortlist is as long as for short vectors.
 - **Test.** `tests/tree/test_merge.py`: `test_long_offers_come_with_nearly_all_that_they_gain_among_many_small_topics`. The numbers need the full size, which is `widetopics-k50000` in `python -m bench.panel --long`.
 - **Cost.** From 384 dimensions on, mergers pull up to a sixth more sampled rows and take longer. A large job's root gets up to 1.8 times the edges. Subsets change.
+- **Still open.** A second generator has 0.975 of 0.6.0's gain at that size.
