@@ -45,13 +45,15 @@ On a small instance the offers then come with 0.96 of their gain, for 0.91.
 | routing on as many axes as in 0.6.0 | 1.011 | 126, and slower leaves | 6.7M |
 | depth 2, a shortlist of 1.5, and 8,400 pairs | 1.023 | 135 | 8.4M |
 | depth 2, and 6.2 visits | 1.024 | 146 | 9.2M |
-| depth 3, 6.2 visits, and a shortlist of 1.5 | 1.036 | 173 | 11.7M |
+| depth 3, 5.2 visits, and a shortlist of 1.5 | 1.026 | 137 | 11.3M |
+| **depth 3, 6.2 visits, and a shortlist of 1.5** | **1.036** | 173 | 11.7M |
 
-We kept the last, but with 5.2 visits, since bytes bound a large job. A depth of 2.5 would round to the same ceilings as 2 here. Jobs with up to 2M sampled rows keep a depth of 2.
+We kept the last, which is about 1.00 of 0.6.0's gain. We first took 5.2 visits, since bytes bound a large job, but that missed the aim. A depth of 2.5 would round to the same ceilings as 2 here. Jobs with up to 2M sampled rows keep a depth of 2.
 
 ## A second generator still misses
 
-`Documents(3_200_000, 768, 112)`, whose clusters overlap, was run only after the numbers were fixed. **It has 0.975 of 0.6.0's gain,** for 70 and 164 CPU s in leaves and mergers, where 0.6.0 took 126 and 493.
+`Documents(3_200_000, 768, 112)`, whose clusters overlap, was not tuned on. 0.7.0 has 0.957 of 0.6.0's gain there. **With 5.2 visits it has 0.975,** and the final 6.2 were not run.
+Its mergers took 493 CPU s in 0.6.0, 119 in 0.7.0, and 164 with 5.2 visits.
 No saving was undone on it. The search for edges is the first suspect, since 0.6.0 gave it three times the pairs.
 
 ## Not measured

@@ -11,7 +11,6 @@ from medoid.greedy.cells import enough, spokes
 from medoid.greedy.evidence import Evidence
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, scramble, spread, total
-from medoid.kernels.sketches import sketch_bytes
 from medoid.tree.coreset import Role, Sample
 from medoid.tree.frame import Frame
 from medoid.tree.tuning import TUNING
@@ -43,10 +42,7 @@ class Router:
         if len(rows) < 2:
             return 0.0
         trial = rows[spread(np.arange(len(rows)), TUNING.trial_rows)]
-        visits = min(TUNING.visits, math.sqrt(len(self._used)) + 0.5, len(self._used))
-        if sketch_bytes(rows.values.shape[1]) and not evidence.radius:
-            visits = min(visits, max(TUNING.long_visits[0] * visits, TUNING.long_visits[1]))
-        visits = min(visits, room)
+        visits = min(TUNING.visits, math.sqrt(len(self._used)) + 0.5, len(self._used), room)
         margin = float(np.sort(self._excess(trial), axis=None)[int(max(visits, 1) * len(trial)) - 1])
         if evidence.is_safe or evidence.is_beside_given:
             return margin

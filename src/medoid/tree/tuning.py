@@ -25,9 +25,7 @@ class Tuning:
     judges_per_pick: int = 32
     """With so many, the root by region also picks a set for the judges."""
     visits: float = 11
-    """Regions that a sampled row visits on average."""
-    long_visits: tuple[float, float] = (0.85, 4.5)
-    """A long row makes that part of them, but at least so many. That spares bytes. 0.73 loses up to 0.008."""
+    """Regions that a sampled row visits on average. With 0.85 of them long rows lose up to 0.01."""
     most_visits: int = 1 << 28
     most_products: int = 1 << 51
     """Up to here, beside given points, every sampled row visits every region and may meet every candidate.
