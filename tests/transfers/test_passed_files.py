@@ -222,3 +222,74 @@ def test_a_row_that_another_table_has_replaced_and_deleted_comes_back(shared, lo
     for table in second, first:
         load(table.path)
     assert rows() == {1: 0, 2: 0, 3: 1}
+
+
+def open_bug(name, raises):
+    return pytest.mark.xfail(strict=True, raises=raises, reason=f"journal/bugs/{name}.md")
+
+
+@pytest.mark.parametrize(
+    "path",
+    [
+        "",
+        pytest.param(
+            "1.parquet", marks=open_bug("withdrawal-unseen-if-file-was-imported-alone", AssertionError)
+        ),
+    ],
+    ids=["in its folder", "alone"],
+)
+def test_a_withdrawal_is_seen_however_the_corrections_were_imported(shared, load, rows, path):
+    write(shared / "0.parquet", range(20), 0)
+    load()
+    write(shared / "1.parquet", [5, 15], 1)
+    load(shared / path)
+    write(shared / "1.parquet", [5], 2)
+    with contextlib.suppress(medoid.BadRequest):  # a refusal is right too
+        load()
+        assert rows()[15] == 0
+
+
+@pytest.mark.parametrize(
+    "ids",
+    [
+        [5, 15, 10],
+        pytest.param(
+            [5, 10, 15], marks=open_bug("sorted-corrections-that-grow-are-refused", medoid.BadRequest)
+        ),
+    ],
+    ids=["appended", "sorted"],
+)
+def test_corrections_that_only_grow_are_imported(shared, load, rows, ids):
+    write(shared / "0.parquet", range(20), 0)
+    write(shared / "1.parquet", [5, 15], 1)
+    load()
+    write(shared / "1.parquet", ids, 2)
+    assert (load(as_given=True).known_files, rows()) == (
+        1,
+        dict.fromkeys(range(20), 0) | dict.fromkeys(ids, 2),
+    )
+
+
+@pytest.mark.parametrize(
+    "place",
+    [
+        "own-{}",
+        pytest.param("same", marks=open_bug("skip-known-refuses-another-machines-share", medoid.Unavailable)),
+    ],
+)
+def test_two_machines_import_their_shares_side_by_side(shared, load, rows, place):
+    def load_on(machine):
+        path = (shared / machine).rename(shared / place.format(machine))
+        try:
+            load(path)
+        finally:
+            path.rename(shared / machine)
+
+    for machine, ids in ("b", [2, 3]), ("a", [0, 1]):
+        write(shared / machine / "0.parquet", ids, ids[0])
+        load_on(machine)
+    write(shared / "a/1.parquet", [4], 4), write(shared / "b/1.parquet", [5], 5)
+    with left_unfinished():
+        load_on("b")
+    load_on("a"), load_on("b")
+    assert rows() == {0: 0, 1: 0, 2: 2, 3: 2, 4: 4, 5: 5}

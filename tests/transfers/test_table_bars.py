@@ -166,3 +166,18 @@ class TestWithASlowSteward:
             steward.until()
         load()
         assert sorted(column(client.collection(follower))) == [0, 2]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/restore-forgets-bar-of-newly-followed-table.md"
+)
+def test_it_stays_out_after_the_restore_of_a_backup_that_lacks_the_table(start_cluster, tmp_path):
+    cluster, table = start_cluster(nodes=3, coordinators=1), Delta(tmp_path / "t", points(range(3)))
+    cluster.client().create_collection("c", 8).insert(points([9]))
+    back_up(cluster, backup := tmp_path / "backup.json")
+    cluster.client().import_files("c", table.path)
+    cluster.client().collection("c").delete([1], purge=True)
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", backup)
+    cluster.client().import_files("c", table.path)
+    assert sorted(column(cluster.client().collection("c"))) == [0, 2, 9]
