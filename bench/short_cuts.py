@@ -77,6 +77,14 @@ def served_stars(rows: int, dim: int, k: int, each: int, topic: float = 0.36, se
     return Instance(vectors, k, np.arange(len(vectors)) >= rows, {"given_where": "marked"})
 
 
+def with_copies(instance: Instance, rows: slice, copies: int, noise: float = 0.15, seed: int = 1) -> Instance:
+    """Each of those rows gets so many near copies."""
+    more = instance.vectors[rows].repeat(copies, 0)
+    more = unit(more + noise * _directions(np.random.default_rng(seed), *more.shape))
+    marked = np.append(instance.marked, np.zeros(len(more), bool))
+    return replace(instance, vectors=np.vstack([instance.vectors, more]), marked=marked)
+
+
 def near_copies(given: int, dim: int, k: int, cosine: float = 0.85, seed: int = 0) -> Instance:
     """Each given point has one near copy, and k rows are near nothing."""
     random = np.random.default_rng(seed)

@@ -36,6 +36,7 @@ With the bound mended, the planted target had 0.81 to 0.98 of what its hubs add,
 | **Only real spokes raise the effort** | 1.00 in one task, from 0.50 | Built |
 | A candidate counts if it adds 0.7 of a hub's gain | 0.62 to 1.00 over six small instances | Too high for a proof of half |
 | **It counts if it adds more than an average pick** | 1.00 in five of them, and 0.73 | Built |
+| **A trial row's nearest site in each band of distance** | 1.00 with [near copies](bugs/copies-hide-hubs-beside-given-points.md), from 0.38 | Built. Copies filled its two nearest |
 | A leaf tries real spokes, to set the regions' margin | | Not built. In 30 partitions, about one row in a thousand has its hub in its own leaf |
 | **Rows visit every region** | 1.00, from 0.80 | Built, up to 2^28 visits and 2^51 products |
 

@@ -31,6 +31,10 @@ def planted(name):
     """The instance, and what exact greedy's picks add."""
     if name == "stars":
         return beside_given(short_cuts.served_stars(24_000, 192, 20, 100))
+    if name == "copied-stars":
+        stars = short_cuts.served_stars(24_000, 192, 20, 50)
+        stars = short_cuts.with_copies(stars, slice(20, 1020), 2)
+        return stars, sum(stars.points(1).score(range(stars.k), **stars.options).gains)  # as greedy's do
     if name == "copies":
         return beside_given(short_cuts.near_copies(24_000, 128, 50, cosine=0.8))
     # Greedy takes minutes here, and adds 0.98 of what the hubs do.
@@ -59,6 +63,10 @@ def test_the_picks_add_most_of_what_greedy_adds(name, route):
     ):
         result = instance.points(partitions, 2).select(instance.k, **instance.options, **routing)
     assert sum(result.gains) >= (0.95 if name == "copies" else 0.8) * best
+
+
+def test_near_copies_of_their_rows_do_not_hide_hubs_beside_given_points():
+    test_the_picks_add_most_of_what_greedy_adds("copied-stars", "usual")
 
 
 def test_a_target_that_is_like_its_candidates_needs_no_search_for_hubs():

@@ -89,3 +89,10 @@ def test_picks_that_earn_nothing_in_the_trial_do_not_make_every_row_a_sampled_on
         trace = medoid.select(normal(0, 40_000, 8), 1, **options).trace
     assert "hubs are searched for" in "".join(stage.reason for stage in trace)
     assert next(stage.demand for stage in trace if stage.demand) < 20_000
+
+    with tuned(TUNING, **sizes):
+        trace = medoid.select(normal(0, 40_000, 8), 1, **options).trace
+    merge = next(stage for stage in trace if stage.name == "merge")
+    assert "hubs are searched for" in merge.reason
+    # By default each sampled row visits every region, and is counted in each.
+    assert merge.demand % merge.tasks == 0 and 1000 <= merge.demand // merge.tasks < 4000

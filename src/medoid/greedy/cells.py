@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
+from itertools import product
 
 import numpy as np
 
@@ -21,6 +22,7 @@ _TRIAL_ROWS, _TRIAL_SITES, _TRIAL_EDGES = 512, 4096, 4
 _TRIAL_HUBS, _TRIAL_POINTS, _NEIGHBOURS = 256, 2048, 16
 _REAL_HUBS = 8  # rows of hubs in a trial, which then has none about once in 3,000 times
 _LEAST_HUB_ROWS = 3
+_BANDS, _BLOCK_ROWS, _BLOCK_SITES = 16, 256, 4096
 _TRIAL_CELLS, _MIDDLE_SHARE = 128, 1 / 8  # the largest has under 0.1 of usual rows, and 0.5 of such ones
 
 
@@ -264,11 +266,8 @@ def _real_spokes(
     every site. The sites that they find then meet every row.
     """
     trial = demand.urn.draw(count)[0]
-    site, distance = search.top(demand.codes[trial], sites, 2, threads)
-    is_edge = (distance < limit[trial, None]).all(axis=1)
-    # A row's nearest site may be itself.
-    is_edge |= (distance[:, 0] < limit[trial]) & (distance[:, 0] > limit[trial] / 16)
-    if not len(found := np.unique(site[is_edge[:, None] & (distance < limit[trial, None])])):
+    suspects = _nearest_by_band if hubs.is_beside_given else _nearest_two
+    if not len(found := suspects(demand.codes[trial], limit[trial], sites, threads)):
         return
     gain = replace(demand, own=np.full(len(demand), -1)).rough_gains(sites[found], threads)
     found, strong = found[np.argsort(-gain, kind="stable")], np.count_nonzero(gain >= hubs.par)
@@ -282,6 +281,35 @@ def _real_spokes(
             rows.append(near[Urn(gains).draw(4 * _NEIGHBOURS)[0]])
         if any(map(len, rows)):
             yield some.repeat(list(map(len, rows))), np.concatenate(rows)
+
+
+def _nearest_two(rows: Codes, limit: np.ndarray, sites: Codes, threads: int) -> np.ndarray:
+    """The sites that are among some row's two nearest, within its limit."""
+    site, distance = search.top(rows, sites, 2, threads)
+    is_edge = (distance < limit[:, None]).all(axis=1)
+    # A row's nearest site may be itself.
+    is_edge |= (distance[:, 0] < limit) & (distance[:, 0] > limit / 16)
+    return np.unique(site[is_edge[:, None] & (distance < limit[:, None])])
+
+
+def _nearest_by_band(rows: Codes, limit: np.ndarray, sites: Codes, threads: int) -> np.ndarray:
+    """The sites that are some row's nearest in one of the equal bands of distance up to its limit.
+
+    A row's near copies are nearer than its hub. But however many they are, they fill only their own bands.
+    """
+    least = np.full(len(rows) * _BANDS, none := np.iinfo(np.int64).max)
+    for top, left in product(range(0, len(rows), _BLOCK_ROWS), range(0, len(sites), _BLOCK_SITES)):
+        some = slice(top, top + _BLOCK_ROWS)
+        block = search.distances(rows[some], sites[left : left + _BLOCK_SITES], threads)
+        edges = np.flatnonzero(block < limit[some, None])
+        distance, (row, site) = block.ravel()[edges], np.divmod(edges, block.shape[1])
+        band = (distance / limit[some][row] * _BANDS).astype(np.int64)
+        # The bits of a distance sort as it does.
+        keys = distance.view(np.int32).astype(np.int64) << 32 | left + site
+        np.minimum.at(least, (top + row) * _BANDS + band.clip(0, _BANDS - 1), keys)
+    is_edge = (least < none).reshape(-1, _BANDS)
+    is_edge[:, 0] &= is_edge[:, 1:].any(axis=1)  # a row that meets only itself is no spoke
+    return np.unique(least[is_edge.ravel()] & 0xFFFFFFFF)
 
 
 def enough(needs: np.ndarray, share: float = TUNING.recall) -> float:
