@@ -44,6 +44,7 @@ An update that changes nothing still makes no epoch. Making one would have neede
 
 - Every purge of the parent marked a match as thinned, since a withdrawal also lists `representative`, which a match does not have. A test of edits beside a purge caught it.
 - The count of lost representatives used a lookup that assumes distinct IDs, and so found nine of ten sound copies orphaned. A test of the order of commits caught it.
+- "Refused whenever an update would change it" was wrong both ways. The check [ignored pins](bugs/pinned-scores-refuse-read-that-no-update-mends.md), [trusted an update's own epoch](bugs/edit-during-update-hides-lost-representative.md), and still [does not look at a match's set](bugs/match-is-read-though-update-judges-all.md).
 
 ## The model
 

@@ -134,6 +134,20 @@ def test_a_deleted_score_is_seen_and_one_that_is_written_again_is_no_change(copi
     assert sorted(copies.rows.dedup(update=copies.unique).ids) == list(range(100, 110))
 
 
+def test_verdicts_on_a_pinned_snapshot_are_read_beside_later_values(copies):
+    notes = copies.notes
+    notes.insert([*range(40), *range(100, 140)], stars=[5.0] * 40 + [3.0] * 40), notes.snapshot("v1")
+    copies.dedup(with_=f"{notes.name}@v1", prefer="stars")
+    copies.match(with_=f"{notes.name}@v1", where="stars > 4")
+    notes.insert([0, 101], stars=[1.0, 9.0])
+    assert copies.count("kept and stars > 4", notes.name, copies.unique) == 39
+    assert copies.count("nearest is not null and stars > 4", notes.name, copies.leaks) == 19
+    copies.rows.insert([50], VECTORS[[50]])
+    copies.refuses("kept", notes.name, copies.unique)
+    copies.rows.dedup(update=copies.unique, with_=notes.name), notes.insert([2], stars=1.0)
+    copies.refuses("kept", notes.name, copies.unique)
+
+
 @pytest.mark.parametrize("how", ["deleted", "replaced", "purged", "dropped by hand"])
 def test_the_copies_of_a_lost_representative_are_not_left_out(copies, how):
     copies.rows.snapshot("judged"), copies.dedup()
@@ -258,6 +272,21 @@ def test_so_does_an_earlier_import_that_ends_beside_it(copies, world, monkeypatc
     assert (found[100]["reviewer"], found[101]["kept"]) == ("ada", True)
 
 
+@pytest.mark.parametrize("new", [1, 0], ids=["that changes an entry", "that changes none"])
+def test_a_representative_that_is_dropped_during_an_update_is_missed(copies, world, monkeypatch, new):
+    copies.dedup()
+    if new:
+        copies.rows.insert([50], VECTORS[[50]])
+    reached, released = held(world, monkeypatch, Saving, "of_update")
+    job = copies.rows.submit_dedup(update=copies.unique)
+    eventually(lambda: reached)
+    copies.client.collection(copies.unique).insert([0], kept=False)
+    released.append(True), job.wait()
+    copies.refuses("kept", copies.unique)
+    assert copies.rows.dedup(update=copies.unique).ids == [100]
+    assert copies.count("kept", copies.unique) == 40 + new
+
+
 def test_a_job_that_waits_for_an_update_is_checked_against_that(scene, world, monkeypatch):
     scene.rows.snapshot("v1"), scene.dedup(), scene.rows.delete(range(20))
     scene.client.collection(scene.unique).insert([39], kept=True, representative=39)
@@ -344,3 +373,16 @@ def test_a_deleted_false_alarm_outlasts_the_restore_of_a_purged_backup(start_clu
     cluster.run("catalog", "restore", tmp_path / "backup")
     scene.rows = cluster.client().collection("rows")
     assert 15 not in scene.updated()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/match-is-read-though-update-judges-all.md"
+)
+@pytest.mark.parametrize("change", ["the set grows", "top rows are deleted"])
+def test_a_match_that_an_update_would_judge_anew_is_refused(scene, change):
+    if change == "the set grows":
+        scene.match(), scene.tests.insert([20], VECTORS[[20]])
+    else:
+        scene.rows.match(scene.tests, top=10, save_as=scene.leaks)
+        scene.rows.delete(list(entries(scene.cluster, scene.leaks))[:5])
+    scene.refuses("nearest is null", scene.leaks)

@@ -126,6 +126,20 @@ def test_a_named_snapshot_is_read_again_and_any_other_is_taken_anew(cluster):
     assert points.select(refresh=pinned.job).ids == pinned.ids
 
 
+def test_so_is_an_automatic_snapshot_that_the_job_named(cluster):
+    points = filled(cluster, "pinned")
+    (review := points.annotate("pinned-review")).insert(range(200), is_safe=True)
+    (evals := cluster.client().create_collection("pinned-evals", 32)).insert([0], DATA[-1:])
+    options = {"where": "is_safe", "avoid_threshold": 0.999}
+    fresh = points.select(10, with_=review.name, avoid_from=evals.name, **options)
+    cited = {each.role: f"{each.collection}@{each.snapshot}" for each in fresh.reads}
+    pinned = points.select(10, with_=cited["with"], avoid_from=cited["avoid_from"], **options)
+    review.insert(range(200, 400), is_safe=True), evals.insert(fresh.ids, DATA[fresh.ids])
+    for earlier in pinned.job, pinned, points.select(refresh=pinned):
+        assert ((again := points.select(refresh=earlier)).points, again.ids) == (200, pinned.ids)
+    assert (again := points.select(refresh=fresh)).points == 400 and not {*again.ids} & {*fresh.ids}
+
+
 def test_a_purge_reaches_the_earlier_picks_in_a_later_job(cluster, tmp_path):
     crowd = Crowd(cluster)
     earlier = crowd.points.select(40)

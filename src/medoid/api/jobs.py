@@ -215,6 +215,8 @@ class Result(msgspec.Struct, kw_only=True):
     snapshot_digest: str
     reads: list[Cited] = []
     """The snapshots of the annotations and the outside sets that it read."""
+    pinned: list[Cited] = []
+    """Those of them that the request named. Release 0.7.0 did not say."""
     algorithm: int
     partitions: int
     request: Request

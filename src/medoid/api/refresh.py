@@ -26,9 +26,10 @@ _OUTDATES = {
 }
 
 
-def followed(read: Cited) -> str:
-    """What a job that repeats another reads: a named snapshot again, and else the present."""
-    return read.collection + f"@{read.snapshot}" * (not read.snapshot.startswith(AUTOMATIC))
+def followed(read: Cited, pinned: Sequence[Cited] = ()) -> str:
+    """What a job that repeats another reads: a named or pinned snapshot again, and else the present."""
+    is_same = read in pinned or not read.snapshot.startswith(AUTOMATIC)
+    return read.collection + f"@{read.snapshot}" * is_same
 
 
 def inherited(earlier: Result, anew: Mapping[str, Any]) -> dict[str, Any]:
@@ -43,8 +44,10 @@ def inherited(earlier: Result, anew: Mapping[str, Any]) -> dict[str, Any]:
     for role in (role for role in OUTSIDE if fields[role] == SENT_ROWS and role not in (*anew, *outdated)):
         raise list_is_gone(role, "a result does not hold those rows")
     fields |= {"refresh": earlier.job, "given_where": earlier.given_where}
-    fields["with_"] = [followed(each) for each in earlier.reads if each.role == "with"] or None
-    fields |= {each.role: followed(each) for each in earlier.reads if each.role in OUTSIDE}
+    fields["with_"] = [
+        followed(each, earlier.pinned) for each in earlier.reads if each.role == "with"
+    ] or None
+    fields |= {each.role: followed(each, earlier.pinned) for each in earlier.reads if each.role in OUTSIDE}
     return {
         name: value
         for name, value in fields.items()

@@ -80,6 +80,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     allow_unjudged: bool | msgspec.UnsetType = msgspec.UNSET
     given_list: bool | None = None
     """As in its result."""
+    pinned: list[Cited] | msgspec.UnsetType = msgspec.UNSET
+    """Likewise."""
     priority: Priority | msgspec.UnsetType = msgspec.UNSET
 
     @property

@@ -27,13 +27,15 @@ def _find(
     named: Collection[str], rows: Snapshot, recipe: Recipe, lent: Collection[str]
 ) -> dict[str, _Column]:
     """Those columns of the recipe that the rows have, by any name. `lent` has the uids that its job read."""
-    joined, followed = rows.joined or (rows,), {each.partition("@")[0] for each in recipe.with_}
+    joined, pins = rows.joined or (rows,), dict(each.partition("@")[::2] for each in recipe.with_)
     names = names_of({each.collection: each.schema for each in joined})
     found = {name: [_Column(name)] if name == "id" else [] for name in named}
     for each in joined:
         lender = None if each is joined[0] else each
-        if lender and each.collection not in followed and each.uid not in lent:
+        if lender and each.collection not in pins and each.uid not in lent:
             continue
+        if lender and pins.get(each.collection) not in (None, "", each.name):
+            continue  # an update reads the pinned snapshot again, whatever this one holds
         for name, own in names[each.collection].items():
             for spelled in [f"{each.collection}.{own}", *[own] * (bool(lender) == (own in recipe.borrowed))]:
                 if spelled in found:

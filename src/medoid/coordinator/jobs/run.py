@@ -249,7 +249,9 @@ class Run:
         if info.save_as:
             await self._patiently(lambda: self._save(table))
         return (
-            reissued(table, reads=info.reads or [], seconds=self.info.seconds)
+            reissued(
+                table, reads=info.reads or [], pinned=self._record.pinned or [], seconds=self.info.seconds
+            )
             if info.reads or info.save_as
             else table
         )

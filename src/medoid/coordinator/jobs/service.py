@@ -58,7 +58,7 @@ from medoid.errors import BadRequest, Cancelled, Conflict, NotFound, Stale, TooL
 from medoid.jobs.auto.parameter import with_number
 from medoid.jobs.kinds import accept
 from medoid.jobs.plan import ALGORITHM_VERSION, largest_sure_stage
-from medoid.jobs.request import ID_LISTS, REFRESH, Request, filters
+from medoid.jobs.request import ID_LISTS, OUTSIDE, REFRESH, Request, filters
 from medoid.jobs.shares import id_lists
 from medoid.jobs.tasks import Job
 from medoid.net.wire import Rpc
@@ -336,6 +336,7 @@ class Jobs:
         if asked.save_as and not await self._may_save(job, asked.save_as):
             return None
         kind, own_info = (own.kind, own_fields(own, snapshot)) if own else (asked.kind, {})
+        pins = {("with", each) for each in names} | {(role, getattr(asked, role)) for role in OUTSIDE}
         asked, others = await take_outside(self._data, asked, snapshot, team)
         others |= await take_against(self._data.snapshots, own, snapshot, team)
         if updated:
@@ -415,6 +416,8 @@ class Jobs:
             token=token,
             allow_unjudged=asked.allow_unjudged,
             given_list=given_list,
+            pinned=[it for it in info.reads or () if (it.role, f"{it.collection}@{it.snapshot}") in pins]
+            or msgspec.UNSET,
             algorithm=ALGORITHM_VERSION,
             attachments=sizes,
             lists={name: digest for name, (_, digest) in lists.items()},

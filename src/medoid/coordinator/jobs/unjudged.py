@@ -77,7 +77,9 @@ class SavedVerdicts:
         change = await asyncio.to_thread(Change.for_reader, rows, annotation, judged, since)
         if where and "kept" in map(names.get, columns_wanted_null(where)):
             change = Change(rows, annotation, change.since)  # it asks for the very rows that lack a verdict
-        is_edited = judged.is_thinned or (change.is_dedup and annotation.epoch != judged.since)
+        # An update's own epoch has the edits that were made while it ran. Only the last job keeps a recipe.
+        is_as_saved = annotation.epoch == judged.since and judged.recipe and not judged.earlier
+        is_edited = judged.is_thinned or (change.is_dedup and not is_as_saved)
         if rows.epoch == judged.epoch and not (is_edited or change.rule.sees_more):
             return 0
         if not (change.is_dedup or change.rule.sees_more or change.rule.wants_entries):
