@@ -1,4 +1,4 @@
-# From the top of the checkout: docker build -f deploy/Dockerfile -t medoid:0.7.0 .
+# From the top of the checkout: docker build -f deploy/Dockerfile -t medoid:0.8.0 .
 ARG BASE=python:3.11-slim-bookworm
 
 FROM $BASE AS build

@@ -133,6 +133,7 @@ A note says what was left open when it was written. The manual has today's [open
 | [purge-versions.md](purge-versions.md), [what-may-hold-a-row.md](what-may-hold-a-row.md) | purging entries by value; disks, exports and links that a purge must reach |
 | [what-has-changed.md](what-has-changed.md) | one rule for updates and for reads of verdicts |
 | [short-cuts.md](short-cuts.md) | each short cut of the search, with the condition of its proof |
+| [wide-topics.md](wide-topics.md) | where the main job had lost gain on long vectors |
 | [sizes.md](sizes.md) | measuring in bytes whatever a user can enlarge |
 
 | Shelved | |

@@ -56,7 +56,19 @@ We kept the last, which is about 1.00 of 0.6.0's gain. We first took 5.2 visits,
 Its mergers took 493 CPU s in 0.6.0, 119 in 0.7.0, and 164 with 5.2 visits.
 No saving was undone on it. The search for edges is the first suspect, since 0.6.0 gave it three times the pairs.
 
+## The whole job
+
+A `select` of 50,000 from 3.2M rows of 768 numbers ran on 32 idle cores, at `fe6f8802` and `368c40d6` in turns.
+
+| | 0.7.0 | With united edges |
+|---|---|---|
+| Gain, as a share of 0.6.0's | 0.966 | 1.000 |
+| Seconds | 62.6, 56.1, 55.8 | 65.0, 57.5, 58.4 |
+| CPU seconds | 906.6, 786.5, 769.7 | 858.5, 785.7, 788.6 |
+
+So it takes about 4% longer, and the same CPU time.
+
 ## Not measured
 
-The machine was too busy for the exact value of a whole job, and for times in turns with 0.7.0. So the limit of a tenth more time is not checked. Nor was the full size run, whose root may get up to 1.8 times the edges.
+The full size was not run, and its root may get up to 1.8 times the edges.
 The panel's `widetopics-k50000` has no stored figures yet, and its other long jobs were not run again.

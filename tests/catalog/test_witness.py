@@ -43,6 +43,12 @@ DAMAGE = {
 }
 
 
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    """With no spare for etcd. The store would take it for a member, and turn to it after a slow reply."""
+    return start_shared_cluster(nodes=3)
+
+
 @pytest.fixture
 async def store(cluster):
     async with cluster.etcd() as store:

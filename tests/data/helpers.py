@@ -139,3 +139,23 @@ def copies(cluster, kind="", nodes=("node",)):
     """The paths of the nodes' files of one kind, such as "segment"."""
     folders = [cluster.data_dir(slot.name) / "files" for slot in cluster.slots(*nodes)]
     return [path for folder in folders for path in folder.glob(f"*-{kind}*.[0-9]*")]
+
+
+class Staged:
+    """An import over HTTP. Its rows enter the collection's model when it finishes."""
+
+    def __init__(self, tracked, fingerprint="files"):
+        self.tracked, self.rows, self._parts = tracked, {}, 0
+        self.id = tracked.call("POST", "/imports", {"fingerprint": fingerprint})["import_id"]
+
+    def send(self, ids, **attributes):
+        ids, vectors = list(ids), self.tracked.vectors(len(ids))
+        self.tracked.send(ids, vectors, attributes, import_id=self.id, part=self._parts)
+        self.rows |= zip(ids, map(bytes, vectors), strict=True)
+        self._parts += 1
+        return self
+
+    def finish(self, but=()):
+        done = self.tracked.call("POST", f"/imports/{self.id}/finish")
+        self.tracked.rows |= {one: vector for one, vector in self.rows.items() if one not in but}
+        return done

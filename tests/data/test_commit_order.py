@@ -5,8 +5,7 @@ import pytest
 import medoid
 from medoid.catalog.data import COLLECTIONS
 from medoid.coordinator.data.imports.commit import Commits
-from tests.data.helpers import Tracked, coordinator, copies
-from tests.data.test_stages import Staged
+from tests.data.helpers import Staged, Tracked, coordinator, copies
 from tests.support.leases import lease_held
 from tests.support.losses import start_purge
 

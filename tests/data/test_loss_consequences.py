@@ -4,8 +4,7 @@ import numpy as np
 import pytest
 
 import medoid
-from tests.data.helpers import Tracked, copies
-from tests.data.test_stages import Staged
+from tests.data.helpers import Staged, Tracked, copies
 from tests.support.importing import column
 from tests.support.losses import accept, lose, waiting
 from tests.support.outages import lose_disks, stepped

@@ -9,7 +9,7 @@ import pytest
 
 import medoid
 from medoid.coordinator.upkeep.idle_imports import expire_imports
-from tests.data.helpers import Tracked, copies
+from tests.data.helpers import Staged, Tracked, copies
 from tests.support.backups import back_up
 from tests.support.importing import before, column, left_unfinished
 from tests.support.losses import accept, check, has_bytes, lose, lose_layout, start_purge
@@ -22,26 +22,6 @@ pytestmark = pytest.mark.simulated
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):
     return start_shared_cluster(nodes=3, coordinators=1)
-
-
-class Staged:
-    """An import over HTTP. Its rows enter the collection's model when it finishes."""
-
-    def __init__(self, tracked, fingerprint="files"):
-        self.tracked, self.rows, self._parts = tracked, {}, 0
-        self.id = tracked.call("POST", "/imports", {"fingerprint": fingerprint})["import_id"]
-
-    def send(self, ids, **attributes):
-        ids, vectors = list(ids), self.tracked.vectors(len(ids))
-        self.tracked.send(ids, vectors, attributes, import_id=self.id, part=self._parts)
-        self.rows |= zip(ids, map(bytes, vectors), strict=True)
-        self._parts += 1
-        return self
-
-    def finish(self, but=()):
-        done = self.tracked.call("POST", f"/imports/{self.id}/finish")
-        self.tracked.rows |= {one: vector for one, vector in self.rows.items() if one not in but}
-        return done
 
 
 @pytest.fixture

@@ -15,9 +15,9 @@ import medoid
 from medoid.client.options import open_files
 from medoid.errors import BadRequest, Unavailable
 from medoid.rows.schema import ID
-from tests.readers.test_tables import assert_same, read
 from tests.support.lake import Delta, Iceberg, Lance, points
 from tests.support.small_s3 import CUT, each_client, small_s3
+from tests.support.table_rows import assert_same, read
 
 pytestmark = pytest.mark.filterwarnings("ignore:The pyarrow engine")
 

@@ -15,8 +15,8 @@ import medoid
 from medoid.errors import BadRequest
 from medoid.readers import listing
 from medoid.rows.schema import ID
-from tests.readers.test_tables import assert_same, read
 from tests.support.lake import Delta, Iceberg, Lance, each_kind, points
+from tests.support.table_rows import assert_same, read
 
 pytestmark = pytest.mark.filterwarnings("ignore:Delete operation did not match", "ignore:The pyarrow engine")
 

@@ -15,8 +15,9 @@ import medoid
 from medoid.client.options import open_files
 from medoid.errors import BadRequest
 from medoid.readers import read_ids
-from medoid.rows.schema import ID, VECTOR
+from medoid.rows.schema import ID
 from tests.support.lake import Delta, Iceberg, Lance, each_kind, points
+from tests.support.table_rows import assert_same, read
 
 pytestmark = pytest.mark.filterwarnings("ignore:Delete operation did not match")
 
@@ -24,19 +25,6 @@ pytestmark = pytest.mark.filterwarnings("ignore:Delete operation did not match")
 @pytest.fixture(autouse=True)
 def in_own_folder(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-
-
-def read(given, **options):
-    return open_files(given, options, row_numbers=True).read_all()[0]
-
-
-def assert_same(given, expected):
-    names, rows = {ID: "id", VECTOR: "emb"}, read(given)
-    rows = rows.rename_columns([names.get(name, name) for name in rows.column_names])
-    found, wanted = (
-        sorted(each.to_pylist(), key=lambda row: row["id"]) for each in (rows, expected.flatten())
-    )
-    assert found == wanted
 
 
 @each_kind
